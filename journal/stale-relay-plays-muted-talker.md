@@ -15,6 +15,7 @@ existing routes must carry voice.
 headset is named, that its return ends the wait, and that an orderly exit causes none.
 
 **Still open.** A revoked headset can never confirm, so a revocation trusts the relays' disks. So does a control node that started
-after the headset fell silent, and a headset that was switched off in order.
+after the headset fell silent, and a headset that was switched off in order. An independent test added two cases:
+its relays restart as it falls silent, or the mute comes from a restore. `muted-talker-plays-after-in-effect.py` expects these to fail.
 
 **Test.** `a_mute_waits_for_a_talker_who_fell_silent_without_leaving` in `crates/control/src/effect/tests.rs`.

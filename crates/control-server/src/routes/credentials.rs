@@ -19,7 +19,9 @@ use super::prelude::*;
 use super::renewal::{build_record, build_subject, sign_request, submit_records};
 use super::{compute_expiry, to_timestamp};
 use crate::Server;
+use crate::analysis::safety::SafetyRisks;
 use crate::authorities::TrustPolicy;
+use crate::state::NodeState;
 
 const DEFAULT_TOKEN_LIFETIME_S: u64 = 24 * 3600;
 const MAX_TOKEN_LIFETIME_S: u64 = 30 * DEFAULT_TOKEN_LIFETIME_S;
@@ -88,6 +90,9 @@ async fn issue_credentials(
         operations.push(AddHeadset { user: name, headset: headset.0 });
     }
     let change = Change::from_iter(operations.clone());
+    if !is_retry {
+        require_idle_units(&state, enrolled_ids.into_keys())?;
+    }
     let revision = caller.submit_command(&key, &change).await?;
     caller.authorize_sites(&state.snapshot, &change.operations)?;
     let (server, state) = (&caller.server, caller.get_state());
@@ -116,6 +121,19 @@ async fn issue_credentials(
             .await?;
     }
     Ok(build_response(&policy, &state.snapshot, revision.version, headsets))
+}
+
+/// Enrolling a pooled device revokes its present unit. Fails if that would need a confirmation.
+fn require_idle_units(state: &NodeState, ids: impl IntoIterator<Item = UserId>) -> HttpResult<()> {
+    let users = ids.into_iter().filter_map(|id| state.snapshot.users.get(&id));
+    let held_devices = users.filter(|user| user.holder.is_some());
+    let operations = Vec::from_iter(
+        held_devices.flat_map(|device| control::build_revocations(device, &device.headsets)),
+    );
+    SafetyRisks::from_operations(state, &operations).describe_risks().map_or(Ok(()), |risks| {
+        let message = format!("the enrolment replaces a unit that is in use: {risks}; run `ctl device revoke --confirm` first");
+        Err(HttpError::new(ErrorCode::Conflict, message))
+    })
 }
 
 /// Create a one-time enrolment token for a user's headset or for a node
@@ -226,6 +244,8 @@ async fn redeem_token<T>(
                 format!("the enrolment token was revoked, or belongs to no {subject_kind}; ask for a new one");
             HttpError::new(ErrorCode::Forbidden, message)
         })?;
+    let unused_token = token.filter(|token| !token.is_redeemed);
+    require_idle_units(&state, unused_token.and_then(|token| token.user).map(UserId))?;
     let policy = server.authorities.get_policy(&state.snapshot.topology);
     let issuer = policy.select_issuer(identity);
     // Signed first, so that a malformed request does not use up the token.

@@ -49,6 +49,7 @@ impl StoredRevisions {
 struct RelayEvidence {
     reported_at: LocalTime,
     is_connected: bool,
+    is_current: bool,
     /// Its complete report has not arrived yet.
     has_new_connection: bool,
     /// False for a relay that predates `SessionReports::stored`, whose status stands in for it.
@@ -126,6 +127,7 @@ impl Evidence {
         match message {
             RelayToControl::Status(report) => {
                 (relay.reported_at, relay.is_connected) = (now, true);
+                relay.is_current = report.is_current;
                 if report.has_detected_fork {
                     relay.stored = StoredRevisions::default();
                 } else if !relay.reports_stored_revision && report.is_current {
@@ -222,10 +224,12 @@ impl Evidence {
         revisions.min().unwrap_or(Some(snapshot.revision))
     }
 
-    /// Returns the newest revision that a reachable relay has stored.
+    /// Returns the newest revision that a reachable relay has stored, if one of them is current.
     pub fn find_newest_revision(&self) -> Option<Revision> {
         let relays = self.relays.iter().filter(|(id, _)| self.is_reachable(**id));
-        relays.filter_map(|(_, relay)| relay.stored.get_newest()).max()
+        let relays = Vec::from_iter(relays.map(|(_, relay)| relay));
+        let newest = relays.iter().filter_map(|relay| relay.stored.get_newest()).max();
+        newest.filter(|_| relays.iter().any(|relay| relay.is_current))
     }
 
     pub fn is_reachable(&self, relay: NodeId) -> bool {

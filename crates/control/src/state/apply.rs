@@ -201,8 +201,9 @@ impl State {
             self.schedules.clear_held_back(id);
         }
         let recovery = build_recovery_update(self, request, is_revocation);
-        let mut applied = prepare_change(self, request, command, recovery.clone())?;
+        let mut applied = prepare_change(self, request, command, recovery)?;
         if request.has_version_3_rules() {
+            let revocation_count = self.enrolments.revocation_count;
             let mut operations = self.enrolments.replace_units(&self.snapshot, &applied);
             // The command lacks a headset that was enrolled after its sender read the routes.
             if let Some(user) =
@@ -210,19 +211,22 @@ impl State {
             {
                 operations.extend(build_revocations(user, &user.headsets));
             }
-            if !operations.is_empty() {
+            let rotation = &applied.snapshot.topology.rotation;
+            if *rotation != self.snapshot.topology.rotation
+                && rotation.as_ref().is_some_and(|step| step.phase() == RotationPhase::Finished)
+            {
+                self.enrolments.revoke_tokens(|_| true);
+            }
+            let revokes_tokens = self.enrolments.revocation_count != revocation_count;
+            if revokes_tokens || !operations.is_empty() {
+                let recovery =
+                    build_recovery_update(self, request, is_revocation || revokes_tokens);
                 let mut change = applied.delta.decode_change().map_err(reject_as_invalid)?;
                 change.operations.extend(operations);
                 applied = self
                     .snapshot
                     .apply_requested_change(&change, Some(recovery), true)
                     .map_err(reject_as_invalid)?;
-            }
-            let rotation = &applied.snapshot.topology.rotation;
-            if *rotation != self.snapshot.topology.rotation
-                && rotation.as_ref().is_some_and(|step| step.phase() == RotationPhase::Finished)
-            {
-                self.enrolments.revoke_tokens(|_| true);
             }
             if applied.affected.topology {
                 let ids = applied.snapshot.topology.nodes.keys().copied();

@@ -155,6 +155,7 @@ impl Badges {
     /// Takes the record of the removed `user` from `backup`, if it was the last one and is unassigned.
     pub(super) fn recover_record(&mut self, backup: &Self, user: &User) {
         if self.key == backup.key
+            && !self.records.contains_key(&user.id)
             && backup.has_badge(user)
             && !self.owners.contains_key(&backup.records[&user.id].hash)
         {

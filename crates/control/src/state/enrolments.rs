@@ -149,11 +149,7 @@ impl Enrolments {
             }
         }
         if !enrolled_ids.is_empty() {
-            for token in self.tokens.clone().values() {
-                if !token.is_redeemed && enrolled_ids.contains(&token.user) {
-                    self.tokens.remove(&token.hash);
-                }
-            }
+            self.revoke_tokens(|token| enrolled_ids.contains(&token.user));
         }
         operations
     }
@@ -195,7 +191,7 @@ impl Enrolments {
     }
 }
 
-pub(super) fn build_revocations(user: &User, headsets: &[HeadsetId]) -> Vec<Operation> {
+pub fn build_revocations(user: &User, headsets: &[HeadsetId]) -> Vec<Operation> {
     let ids = headsets.iter();
     ids.map(|id| RevokeHeadset { user: user.name.to_string(), headset: id.0 }.into()).collect()
 }

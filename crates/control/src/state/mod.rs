@@ -55,7 +55,7 @@ pub use certificates::{CertificateRecord, CertificateRecords, Certificates, Devi
 pub use changes::{SiteLimit, describe_change_error};
 pub(crate) use encoding::FORMAT_VERSION;
 pub use encoding::StoredDataError;
-pub use enrolments::Enrolments;
+pub use enrolments::{Enrolments, build_revocations};
 pub use headset_commands::{HeadsetAction, HeadsetCommand, HeadsetRequest};
 pub use principals::{Principals, TOKEN_ACTOR_PREFIX};
 pub use recording_right::RecordingRight;

@@ -59,7 +59,9 @@ impl State {
             for id in restored
                 .snapshot
                 .users
-                .keys()
+                .values()
+                .filter(|user| user.badge_serial > 0)
+                .map(|user| &user.id)
                 .filter(|id| !running.snapshot.users.contains_key(*id))
             {
                 Arc::make_mut(&mut snapshot.users[id]).badge_serial =

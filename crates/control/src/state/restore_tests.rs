@@ -308,3 +308,27 @@ fn a_cluster_whose_users_were_all_removed_keeps_its_cancellations() {
         assert_eq!(port.state.schedules.records.len(), expected_count);
     }
 }
+
+#[test]
+fn a_spare_token_stays_revoked_after_a_rollback() {
+    let mut port = Port::new();
+    let (hash, user) = (hash_token("spare"), Some(port.get_user("unit 1").id.0));
+    let token = EnrolmentToken { hash, user, expires_at_ms: i64::MAX, ..Default::default() };
+    port.apply_command(Command::AddEnrolmentToken(token)).unwrap();
+    let old = port.state.clone();
+    port.apply_operation(AddHeadset { user: "unit 1".into(), headset: 2 });
+    for state in adopt_state(&old, &port.state) {
+        assert!(state.enrolments.tokens.is_empty());
+    }
+}
+
+#[test]
+fn the_removal_of_a_restored_user_with_no_badge_can_be_undone() {
+    let mut port = Port::new();
+    port.apply_operation(Operation::add_user("Carl"));
+    let backup = port.take_backup();
+    port.apply_operation(RemoveUser { user: "Carl".into() });
+    port.restore_backup(&backup, false);
+    port.apply_operation(RemoveUser { user: "Carl".into() });
+    assert!(port.state.audit.last().unwrap().inverse.is_some());
+}

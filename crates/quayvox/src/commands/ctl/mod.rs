@@ -127,6 +127,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 fn check_preconditions(command: &Command, options: &GlobalOptions) -> anyhow::Result<()> {
     let (takes_expected_version, takes_base_version) = match command {
         Command::Change(changes::ChangeCommand::Undo { .. })
+        | Command::User(
+            users::UserCommand::Credentials { .. } | users::UserCommand::Enrol { .. },
+        )
+        | Command::Device(
+            devices::DeviceCommand::Credentials { .. } | devices::DeviceCommand::Enrol { .. },
+        )
+        | Command::Roster(rosters::RosterCommand::Apply { at: Some(_), .. })
+        | Command::Schedule(schedules::ScheduleCommand::Add { .. })
         | Command::Recovery(_)
         | Command::Enrolment(_)
         | Command::Ca(_)

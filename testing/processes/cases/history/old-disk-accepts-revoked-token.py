@@ -1,0 +1,48 @@
+"""A control node on an old disk accepts a revoked token. --case empty|old is the relay's disk;
+--control leaves that disk current."""
+
+import time
+
+from cluster_fixture import run_scenario
+from core_fixture import add_crew, get_case, require_ctl, start_headsets
+
+
+def run_test(cluster, is_control):
+    cluster.start_cluster()
+    add_crew(cluster, "Gang", "north", "Anna")
+    token = cluster.call_api("/v1/tokens", {"name": "former", "role": "admin"})["token"]
+    (anna,) = start_headsets(cluster, "north", "Anna")
+    control, relay = cluster.controls[0], cluster.relays[0]
+    time.sleep(1)
+    control.save_disk("old"), relay.save_disk("old")
+    require_ctl(cluster, "token", "revoke", "former")
+    time.sleep(2)
+    assert cluster.send_request(control, "/v1/alerts", token=token)[0] == 401
+    [node.kill_process() for node in cluster.nodes.values()]
+    (
+        control.start_process("old"),
+        relay.start_process("rebooted" if is_control else get_case("empty")),
+    )
+    time.sleep(7)
+    anna.send_command("emergency")
+    time.sleep(3)
+    replies = {
+        path: cluster.send_request(control, path, token=token)
+        for path in ("/v1/alerts", "/v1/status", "/v1/users?stale=true")
+    }
+    [print(path, str(reply)[:250]) for path, reply in replies.items()]
+    alerts = replies["/v1/alerts"][1] if replies["/v1/alerts"][0] == 200 else []
+    [
+        print(
+            "acknowledge:",
+            cluster.run_ctl("--token", token, "alert", "acknowledge", alert["id"]).returncode,
+        )
+        for alert in alerts
+    ]
+    return (
+        any(status == 200 for status, _ in replies.values())
+        and "the revoked token is accepted again"
+    )
+
+
+run_scenario(run_test)

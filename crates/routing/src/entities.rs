@@ -85,6 +85,13 @@ impl User {
         self.channels.iter().copied().chain(self.call)
     }
 
+    /// Returns whether this is a browser user who only listens to `channel`, and so is not of its crew.
+    pub fn is_monitoring(&self, channel: &ChannelSlice) -> bool {
+        self.kind == UserKind::Browser
+            && !channel.id.is_alert()
+            && !channel.speakers.contains_key(&self.id)
+    }
+
     /// Returns whether `sites` permits a route to a channel or person of `site`.
     pub fn may_reach_site(&self, site: Option<SiteId>) -> bool {
         self.sites.is_empty() || site.is_none_or(|site| self.sites.contains(&site))

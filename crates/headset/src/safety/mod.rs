@@ -127,12 +127,15 @@ impl Headset {
             .get_talk_channel()
             .filter(|channel| self.is_talking() && self.presence.has_listeners(*channel));
         let is_supervised = |channel| self.supervision.is_supervised(channel);
-        for (channel, user) in self.presence.adopt_reports(view, &self.connections, is_supervised) {
+        let mut dropped = self.presence.adopt_reports(view, &self.connections, is_supervised);
+        self.presence.iter_reports().for_each(|report| self.supervision.apply_report(now, report));
+        self.supervision.resolve_cut_bursts(self.presence.iter_received_reports());
+        dropped.retain(|member| self.supervision.is_expected(*member));
+        for (channel, user) in dropped {
             self.outputs.emit_event(Event::MemberDropped { channel, user });
             self.outputs.receipts.record_alarm(now, Cue::MemberDropped, true, Some(user));
             self.alarms.raise_alarm(now, Cue::MemberDropped, &mut self.outputs);
         }
-        self.presence.iter_reports().for_each(|report| self.supervision.apply_report(now, report));
         let is_partitioned = self.presence.is_partitioned();
         self.alarms.set_active(now, Cue::MembersUnreachable, is_partitioned, &mut self.outputs);
         if channel.is_some_and(|channel| !self.presence.has_listeners(channel)) {
@@ -169,6 +172,7 @@ impl Headset {
         if needs_ping {
             self.connections.poll_primary(now);
         }
+        self.presence.dropped_members.retain(|member| self.supervision.is_expected(*member));
         let has_lost_members = self.iter_lost_members().next().is_some();
         self.alarms.set_active(now, Cue::MemberDropped, has_lost_members, &mut self.outputs);
         if let Some(mut members) =

@@ -64,6 +64,11 @@ impl Presence {
         self.current.values()
     }
 
+    /// Includes the standby's reports, and those of channels that this headset has left.
+    pub fn iter_received_reports(&self) -> impl Iterator<Item = &Reachability> {
+        self.reports.values()
+    }
+
     /// Adopts the primary's reports. Returns the members who have just dropped out of safety-critical
     /// channels that do not satisfy `is_supervised`.
     pub fn adopt_reports(
@@ -73,14 +78,13 @@ impl Presence {
         is_supervised: impl Fn(ChannelId) -> bool,
     ) -> Vec<(ChannelId, UserId)> {
         self.reports.retain(|(connection, _), _| connections.is_open(*connection));
-        self.current.retain(|channel, _| view.get_channel(*channel).is_some());
+        let channels = view.channels.iter().chain(&view.call);
+        self.current.retain(|id, _| channels.clone().any(|channel| channel.id == *id));
         let primary = connections.get_primary().map(|primary| primary.connection);
         let mut dropped = Vec::new();
-        for channel in view.channels.iter().chain(&view.call) {
-            let Some(report) = primary.and_then(|primary| self.reports.get(&(primary, channel.id)))
-            else {
-                continue;
-            };
+        for channel in channels {
+            let report = primary.and_then(|primary| self.reports.get(&(primary, channel.id)));
+            let Some(report) = report.filter(|report| !report.is_final) else { continue };
             let previous = self.current.insert(channel.id, report.clone()).unwrap_or_default();
             if channel.safety_critical && !is_supervised(channel.id) {
                 let users =

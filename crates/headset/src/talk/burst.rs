@@ -1,9 +1,11 @@
 //! The current burst: its route, and the frames that are sent on it.
 
+use std::sync::Arc;
+
 use quayvox_audio::{CodecMode, EchoFilter, Payload};
 use quayvox_protocol::datagram::FRAME_DURATION;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, Route, View};
+use quayvox_routing::{ChannelId, RightId, Route, View};
 
 use super::TalkContext;
 use super::emergency_microphone::CUE_DURATION;
@@ -20,11 +22,20 @@ pub(super) enum Trigger {
 }
 
 struct Burst {
-    /// Fixed for the whole burst, except for its grant.
+    /// Fixed for the whole burst, except for its lineage and grant.
     route: Route,
+    /// The result of `identify_right` at the start.
+    right: Option<(RightId, Arc<str>)>,
     /// Earlier audio is not sent: it may predate a mute, or the cue of an open microphone.
     valid_from: LocalTime,
     trigger: Trigger,
+}
+
+/// Returns the speak right's id and the channel's name. In another cluster's backup, equal ids can
+/// belong to another crew.
+fn identify_right(view: &View, route: &Route) -> Option<(RightId, Arc<str>)> {
+    let channel = view.get_channel(route.channel)?;
+    Some((channel.speakers.get(&route.talker)?.right_id, channel.name.clone()))
 }
 
 pub(super) struct BurstSender {
@@ -83,7 +94,8 @@ impl BurstSender {
         } else {
             LocalTime::default()
         };
-        self.burst = Some(Burst { route, valid_from, trigger });
+        let right = context.routes.and_then(|view| identify_right(view, &route));
+        self.burst = Some(Burst { route, right, valid_from, trigger });
         context.outputs.emit_event(Event::BurstStarted { channel: route.channel });
     }
 
@@ -154,13 +166,18 @@ impl BurstSender {
         }
     }
 
-    /// Continues a safety-critical burst whose right was ended and restored in skipped views.
-    /// Listeners who skipped them too would get no alarm for its end. Returns whether it applies.
+    /// Continues a safety-critical burst whose right was ended and restored in skipped views, or
+    /// is the same in a new lineage. Returns whether it applies.
     pub fn renew_grant(&mut self, view: &View, context: &mut TalkContext) -> bool {
         let Some(burst) = &mut self.burst else { return false };
         let Some(route) = view.get_talk_route(burst.route.channel) else { return false };
-        let is_renewed = route.lineage == burst.route.lineage
-            && route.grant > burst.route.grant
+        let has_right = if route.lineage == burst.route.lineage {
+            route.grant > burst.route.grant
+        } else {
+            identify_right(view, &route) == burst.right
+        };
+        let is_renewed = has_right
+            && route.talker == burst.route.talker
             && view.get_channel(route.channel).is_some_and(|channel| channel.safety_critical);
         if is_renewed {
             (burst.route, burst.valid_from) = (route, context.input_at);

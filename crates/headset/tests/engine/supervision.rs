@@ -1,8 +1,9 @@
 //! Speech or an alarm: a signaller and a driver in the safety-critical channel `crane`.
 
+use quayvox_control::{Command, Request, Restore};
 use quayvox_headset::{Cue, DeviceFaults};
-use quayvox_routing::operation::{AddChannel, RevokeHeadset};
-use quayvox_routing::{Operation, UserId};
+use quayvox_routing::operation::{AddChannel, AddPatch, RevokeHeadset, UpdateChannel};
+use quayvox_routing::{Operation, SiteId, UserId};
 
 use crate::testbed::*;
 
@@ -397,4 +398,177 @@ fn a_member_who_returns_from_another_channel_is_warned_of_a_listener_lost_meanwh
     testbed.clients[3].engine.select_channel(CRANE).unwrap();
     testbed.advance_millis(2000);
     assert_eq!(list_lost_members(&testbed, 3), ["user-2"]);
+}
+
+/// Returns a lift of all clients, one second into the signaller's burst.
+fn start_burst(client_count: usize, offset_ms: u64) -> Testbed {
+    let mut testbed = start_lift(client_count, offset_ms);
+    if client_count > THIRD {
+        testbed.apply_change((THIRD..client_count).map(move_to_crane));
+        testbed.advance_millis(2000);
+    }
+    testbed.press_talk(SIGNALLER);
+    testbed.advance_millis(1000);
+    testbed
+}
+
+/// Returns the request that restores the current state.
+fn take_backup(testbed: &Testbed) -> Request {
+    let backup = testbed.control.get_state().encode().into();
+    Request::new("restore", Command::Restore(Restore { backup, ..Restore::default() }))
+}
+
+#[test]
+fn a_restart_that_cuts_a_burst_sounds_the_alarm_until_the_talker_is_heard() {
+    for offset_ms in (0..330).step_by(110) {
+        for is_orderly in [false, true] {
+            let mut testbed = start_burst(3, offset_ms);
+            if is_orderly {
+                power_off(&mut testbed, SIGNALLER);
+            }
+            testbed.restart_client(SIGNALLER);
+            for _ in 0..2 {
+                testbed.advance_millis(2000);
+                assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
+            }
+            testbed.send_burst(500);
+            assert_eq!(testbed.get_alarms(DRIVER), []);
+        }
+    }
+}
+
+#[test]
+fn a_burst_continues_across_a_restore_of_the_same_right() {
+    let mut testbed = start_burst(2, 0);
+    testbed.control.submit(testbed.now, take_backup(&testbed));
+    testbed.advance_millis(4000);
+    let played = testbed.clients[DRIVER].iter_played();
+    let played_count = played.filter(|(stamp, _)| stamp.route.lineage.0 > 1).count();
+    assert!(played_count >= 180, "{played_count} of 200 frames played");
+    assert_eq!(count_member_cues(&testbed, DRIVER), [0, 0]);
+}
+
+#[test]
+fn a_restore_that_ends_a_burst_sounds_the_alarm() {
+    let update = |channel: &str, name: &str, is_critical| UpdateChannel {
+        channel: channel.into(),
+        name: Some(name.into()),
+        safety_critical: Some(is_critical),
+        ..UpdateChannel::default()
+    };
+    for (name, is_critical) in [("berth", true), ("crane", false)] {
+        let mut testbed = start_lift(2, 0);
+        testbed.apply_change([update("crane", name, is_critical).into()]);
+        let restore = take_backup(&testbed);
+        testbed.apply_change([update(name, "crane", true).into()]);
+        testbed.press_talk(SIGNALLER);
+        testbed.advance_millis(1000);
+        testbed.control.submit(testbed.now, restore);
+        testbed.advance_millis(2000);
+        assert!(!testbed.clients[SIGNALLER].engine.is_talking());
+        assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
+    }
+}
+
+#[test]
+fn listeners_who_are_taken_out_of_a_burst_together_are_alarmed() {
+    for first_index in [DRIVER, SIGNALLER] {
+        let mut testbed = start_burst(3, 0);
+        let berth =
+            AddChannel { name: "berth".into(), safety_critical: true, ..Default::default() };
+        let moves = (first_index..3)
+            .map(|index| Operation::move_user(&format!("user-{index}"), "crane", "berth"));
+        testbed.apply_change(std::iter::once(berth.into()).chain(moves));
+        testbed.advance_millis(700);
+        for index in [DRIVER, THIRD] {
+            assert_eq!(list_lost_members(&testbed, index), ["user-0"]);
+        }
+    }
+}
+
+#[test]
+fn another_shared_channel_does_not_cancel_the_alarm_of_a_removed_listener() {
+    let mut testbed = start_burst(2, 0);
+    testbed.apply_change([
+        AddChannel { name: "berth".into(), safety_critical: true, ..Default::default() }.into(),
+        Operation::join_channel("user-0", "berth", false),
+        Operation::join_channel("user-1", "berth", false),
+    ]);
+    testbed.apply_change([Operation::leave_channel("user-1", "crane")]);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
+}
+
+#[test]
+fn a_planned_departure_over_the_headset_limit_sounds_the_alarm_only_if_it_cuts_a_burst() {
+    let departures: [fn(&mut Testbed, usize); 3] = [
+        |testbed, index| {
+            testbed.apply_change([Operation::leave_channel(&format!("user-{index}"), "crane")])
+        },
+        power_off,
+        |testbed, index| {
+            testbed
+                .apply_change([RevokeHeadset { user: format!("user-{index}"), headset: 1 }.into()])
+        },
+    ];
+    for (case_index, depart) in departures.into_iter().enumerate() {
+        let mut testbed = start_burst(35, 0);
+        depart(&mut testbed, 34);
+        testbed.advance_millis(3000);
+        assert!((0..34).all(|index| count_member_cues(&testbed, index)[0] == 0));
+        depart(&mut testbed, SIGNALLER);
+        testbed.advance_millis(1700);
+        for index in DRIVER..34 {
+            assert_eq!(
+                list_lost_members(&testbed, index),
+                ["user-0"],
+                "case {case_index}, client {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn removing_a_lost_member_over_the_headset_limit_ends_the_alarm() {
+    let mut testbed = start_burst(35, 0);
+    testbed.set_link_state(THIRD, LinkState::Down);
+    testbed.advance_millis(2000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"]);
+    testbed.apply_change([Operation::leave_channel("user-2", "crane")]);
+    assert_eq!(testbed.get_alarms(DRIVER), []);
+}
+
+/// Returns a testbed in which a partition separates the two members of `crew`.
+fn start_partition() -> Testbed {
+    let mut testbed = Testbed::start(2);
+    testbed.clients[LISTENER].site = SiteId(1);
+    testbed.restart_client(LISTENER);
+    testbed.advance_millis(3000);
+    testbed.is_partitioned = true;
+    testbed.advance_millis(2000);
+    assert_eq!(testbed.get_alarms(TALKER), [Cue::MembersUnreachable]);
+    testbed
+}
+
+#[test]
+fn the_partition_alarm_ends_after_a_move_between_patched_channels() {
+    let mut testbed = start_partition();
+    testbed.apply_change([
+        Operation::add_channel("yard"),
+        AddPatch { channels: vec!["crew".into(), "yard".into()] }.into(),
+        Operation::move_user("user-0", "crew", "yard"),
+    ]);
+    testbed.is_partitioned = false;
+    testbed.advance_millis(3000);
+    assert_eq!(testbed.get_alarms(TALKER), []);
+}
+
+#[test]
+fn a_return_to_a_channel_does_not_adopt_the_report_of_the_earlier_membership() {
+    let mut testbed = start_partition();
+    testbed.apply_change([Operation::leave_channel("user-0", "crew")]);
+    testbed.is_partitioned = false;
+    testbed.advance_millis(3000);
+    testbed.clear_events();
+    testbed.apply_change([Operation::join_channel("user-0", "crew", false)]);
+    assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::MembersUnreachable), []);
 }

@@ -123,7 +123,8 @@ pub struct Reachability {
     /// Like `online_members`, for the reachable members with `DeviceFaults`.
     #[prost(uint32, repeated, tag = "5")]
     pub faulty_members: Vec<u32>,
-    /// Like `online_members`, for all members. It tells a planned departure from a failure.
+    /// Like `online_members`, for all members who have a headset. It tells a planned departure
+    /// from a failure. Each list omits the browser users who have no speak right.
     #[prost(uint32, repeated, tag = "6")]
     pub members: Vec<u32>,
     /// The names of the present members who were not in the previous report on this connection.
@@ -132,6 +133,12 @@ pub struct Reachability {
     /// On a safety-critical channel, the relay's revision. A relay that lags lacks recent joiners.
     #[prost(message, optional, tag = "8")]
     pub revision: Option<WireRevision>,
+    /// The headset has left the channel, and this is the state after that change.
+    #[prost(bool, tag = "9")]
+    pub is_final: bool,
+    /// The browser users among `members`. Each is supervised only while it has selected the channel.
+    #[prost(uint32, repeated, tag = "10")]
+    pub browser_members: Vec<u32>,
 }
 
 /// Returns the id that a pooled device's streams have, whose tag none of `holder`'s own headsets has.

@@ -8,7 +8,7 @@ use quayvox_protocol::access::{Reachability, RelayMessage};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::Availability;
-use quayvox_routing::{Affected, Channel, ChannelId, Snapshot, UserId};
+use quayvox_routing::{Affected, Channel, ChannelId, Snapshot, UserId, UserKind};
 use smallvec::{Array, SmallVec};
 
 use super::Coordinator;
@@ -29,6 +29,8 @@ struct TrackedChannel {
     destinations: Destinations,
     /// This relay's listeners, each with the last reachability sent to it.
     listeners: BTreeMap<ConnectionId, Option<Reachability>>,
+    /// The sessions that have left since the last refresh, each of which gets a final report.
+    former_listeners: Vec<ConnectionId>,
 }
 
 #[derive(Default)]
@@ -78,7 +80,11 @@ impl Coordinator {
         }
         for id in std::mem::replace(&mut session.channels, channels.into()) {
             if !channels.contains(&id) {
-                self.channels.tracked.entry(id).or_default().listeners.remove(&connection);
+                let tracked = self.channels.tracked.entry(id).or_default();
+                tracked.listeners.remove(&connection);
+                if !(id.is_call() || id.is_alert()) {
+                    tracked.former_listeners.push(connection);
+                }
                 self.channels.dirty.insert(id);
             }
         }
@@ -164,40 +170,59 @@ impl Coordinator {
         let Audience { mut destinations, reachable_members, is_partitioned } =
             channel.map(|channel| self.locate_audience(snapshot, channel)).unwrap_or_default();
         let is_safety_critical = channel.is_some_and(|channel| channel.safety_critical);
+        let (mut members, mut browser_members) = (Vec::new(), Vec::new());
+        if let Some(channel) = channel.filter(|_| is_safety_critical) {
+            for user in channel.listeners.iter().filter_map(|id| snapshot.users.get(id)) {
+                let has_headset = snapshot.iter_headsets(user).next().is_some();
+                if has_headset && !user.is_monitoring(channel) {
+                    members.push(user.id.0);
+                    browser_members.extend((user.kind == UserKind::Browser).then_some(user.id.0));
+                }
+            }
+        }
         let list_members = |states: &[Availability]| -> Vec<u32> {
             reachable_members
                 .iter()
                 .filter(|(_, availability)| is_safety_critical && states.contains(availability))
-                .filter(|(member, _)| channel.is_some_and(|own| own.listeners.contains(member)))
+                .filter(|(member, _)| members.binary_search(&member.0).is_ok())
                 .map(|(member, _)| member.0)
                 .collect()
         };
         let online_members = list_members(&[Availability::Reachable]);
         let faulty_members = list_members(&[Availability::EarpieceLost, Availability::ListenOnly]);
 
-        let supervised = channel.filter(|_| is_safety_critical).into_iter();
-        let members =
-            Vec::from_iter(supervised.flat_map(|channel| &channel.listeners).map(|id| id.0));
+        let revision = is_safety_critical.then(|| snapshot.revision.into());
+        let common = Reachability {
+            channel: id.0,
+            has_listeners: true,
+            online_members,
+            faulty_members,
+            members,
+            browser_members,
+            ..Reachability::default()
+        };
 
         let tracked = self.channels.tracked.entry(id).or_default();
+        for connection in std::mem::take(&mut tracked.former_listeners) {
+            if self.sessions.by_connection.contains_key(&connection) {
+                let report = Reachability { revision, is_final: true, ..common.clone() };
+                self.outbox
+                    .send_message(connection, RelayMessage::Reachability(report).into_bytes());
+            }
+        }
         for (connection, sent) in &mut tracked.listeners {
             let session = &self.sessions.by_connection[connection];
             destinations.worker_mask |= 1 << session.address.worker;
             let mut reachability = Reachability {
-                channel: id.0,
                 has_listeners: reachable_members.iter().any(|(member, availability)| {
                     *member != session.user && availability.can_hear()
                 }),
                 is_partitioned,
-                online_members: online_members.clone(),
-                faulty_members: faulty_members.clone(),
-                members: members.clone(),
-                names: BTreeMap::new(),
-                revision: None,
+                ..common.clone()
             };
             if sent.as_ref() != Some(&reachability) {
                 let previous = sent.replace(reachability.clone()).unwrap_or_default();
-                reachability.revision = is_safety_critical.then(|| snapshot.revision.into());
+                reachability.revision = revision;
                 reachability.names = (reachability.iter_present_members())
                     .filter(|id| !previous.is_present(*id))
                     .filter_map(|id| Some((id, snapshot.users.get(&UserId(id))?.name.to_string())))
@@ -263,8 +288,10 @@ impl Coordinator {
             }
             if availability > Availability::Unreachable {
                 audience.reachable_members.push((member, availability));
-            } else {
-                audience.is_partitioned |= is_partitioned;
+            } else if is_partitioned && let Some(user) = snapshot.users.get(&member) {
+                let ids = channel.patches.iter().map(|link| link.channel).chain([channel.id]);
+                let mut channels = ids.filter_map(|id| snapshot.channels.get(&id));
+                audience.is_partitioned |= channels.any(|channel| !user.is_monitoring(channel));
             }
         }
         destinations.remote_sites.retain(|site| Some(*site) != self.peers.own_site);

@@ -164,8 +164,27 @@ impl Forwarder {
         origin: Origin,
         is_from_network: bool,
     ) -> Result<(), DropReason> {
-        self.supervision.insert_record(now, record, origin.paths, &self.snapshot)?;
+        if supervision::is_from_monitor(&self.snapshot, record) {
+            return Ok(());
+        }
+        let is_recent_departure =
+            self.supervision.insert_record(now, record, origin.paths, &self.snapshot)?;
         let Some(channel) = self.table.channels.get(&record.route.channel) else { return Ok(()) };
+        // Above `MAX_SUPERVISED_HEADSETS`, no headset asks for records.
+        if is_recent_departure {
+            for &index in &channel.listeners {
+                let listener = &mut self.table.listeners[index as usize];
+                if listener.user == record.route.talker {
+                    continue;
+                }
+                self.supervision.queue_departure(index, record);
+                if !listener.pending.contains(&Pending::Supervision) {
+                    let (class, reply) = (TrafficClass::Signalling, Pending::Supervision);
+                    let result = self.scheduler.push_record(now, class, (index, listener), reply);
+                    self.counters.count_error(result);
+                }
+            }
+        }
         if self.worker_index == TRUNK_WORKER {
             self.trunks.queue_supervision_record(
                 now,

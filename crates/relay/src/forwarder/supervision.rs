@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{
-    DatagramWriter, ECHO_TIMEOUT, LinkClock, MAX_SUPERVISED_HEADSETS, MemberRole, PeerTime,
-    StreamId, SupervisionRecord,
+    DatagramWriter, ECHO_TIMEOUT, Echo, EchoList, LinkClock, MAX_SUPERVISED_HEADSETS, MemberRole,
+    PeerTime, StreamId, SupervisionRecord,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, Snapshot, UserId, Verdict, evaluate_gate};
@@ -20,9 +20,14 @@ const MAX_REPLY_COUNT: usize = 1024;
 /// A revoked headset's record is not renewed, so a newer one needs no check of its enrolment.
 const ENROLMENT_CHECK_AGE: Duration = Duration::from_millis(400);
 
+/// A locked device repeats its departure until its sign-out is committed.
+const DEPARTURE_BROADCAST_DURATION: Duration = Duration::from_secs(1);
+
 struct Entry {
     record: SupervisionRecord,
     received_at: LocalTime,
+    /// When the first record with this stream and role arrived.
+    role_since: LocalTime,
     /// A relay that has not seen the headset's enrolment or sign-in must not report its end.
     was_enrolled: bool,
     /// Where the record has been passed on.
@@ -77,15 +82,23 @@ fn is_routed(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
     })
 }
 
+/// Returns whether the sender is a browser that only listens. No member gets its records.
+pub(super) fn is_from_monitor(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
+    let user = snapshot.users.get(&record.route.talker);
+    let channel = snapshot.channels.get(&record.route.channel);
+    user.zip(channel).is_some_and(|(user, channel)| user.is_monitoring(channel))
+}
+
 impl SupervisionTable {
     /// Stores `record`, unless it is unrouted, outdated, or already passed on along `paths`.
+    /// Returns whether it is a recent departure.
     pub fn insert_record(
         &mut self,
         now: LocalTime,
         record: &SupervisionRecord,
         paths: Paths,
         snapshot: &Snapshot,
-    ) -> Result<(), DropReason> {
+    ) -> Result<bool, DropReason> {
         if !is_routed(snapshot, record) {
             return Err(DropReason::NotRouted);
         }
@@ -95,7 +108,12 @@ impl SupervisionTable {
         let was_enrolled = (stored.as_ref())
             .is_some_and(|stored| stored.was_enrolled && stored.record.stream == record.stream)
             || is_enrolled(snapshot, record);
-        let entry = Entry { record: *record, received_at: now, was_enrolled, paths };
+        let role_since = (stored.as_ref())
+            .filter(|stored| {
+                (stored.record.stream, stored.record.role) == (record.stream, record.role)
+            })
+            .map_or(now, |stored| stored.role_since);
+        let entry = Entry { record: *record, received_at: now, role_since, was_enrolled, paths };
         if let Some(stored) = stored {
             let advance = record.timestamp_millis.wrapping_sub(stored.record.timestamp_millis);
             let is_new = advance as i32 > 0 || advance == 0 && !stored.paths.contains(paths);
@@ -108,7 +126,7 @@ impl SupervisionTable {
         } else if let Some(oldest) = entries.iter_mut().min_by_key(|entry| entry.received_at) {
             *oldest = entry;
         }
-        Ok(())
+        Ok(record.role == MemberRole::Departed && now - role_since < DEPARTURE_BROADCAST_DURATION)
     }
 
     /// Queues, for the session that sent `request`, the other headsets' recent records, and the
@@ -124,6 +142,7 @@ impl SupervisionTable {
         self.replies.resize_with(self.replies.len().max(index + 1), Vec::new);
         let replies = &mut self.replies[index];
         replies.retain(|reply| reply.route.channel != request.route.channel);
+        let is_monitor = is_from_monitor(snapshot, request);
         for entry in self.channels.get(&request.route.channel).into_iter().flatten() {
             let (mut reply, wait) = (entry.record, now - entry.received_at);
             let is_expected = request.echoes.find_echo(reply.stream).is_some();
@@ -138,10 +157,25 @@ impl SupervisionTable {
                 && get_headset_key(&reply) != get_headset_key(request)
                 && replies.len() < MAX_REPLY_COUNT
             {
-                let echo = reply.echoes.find_echo(request.stream);
+                // A monitor confirms only the path from the member, so the relay supplies its echo.
+                let echo = if is_monitor {
+                    let timestamp = request.timestamp_millis.wrapping_sub(wait.as_millis() as u32);
+                    Some(Echo::Timestamp(timestamp as u16))
+                } else {
+                    reply.echoes.find_echo(request.stream)
+                };
                 reply.echoes = echo.map(|echo| (request.stream, echo)).into_iter().collect();
                 replies.push(reply);
             }
+        }
+    }
+
+    /// Queues a departure that the session has not asked for.
+    pub fn queue_departure(&mut self, session_index: u32, record: &SupervisionRecord) {
+        let index = session_index as usize;
+        self.replies.resize_with(self.replies.len().max(index + 1), Vec::new);
+        if self.replies[index].len() < MAX_REPLY_COUNT {
+            self.replies[index].push(SupervisionRecord { echoes: EchoList::default(), ..*record });
         }
     }
 

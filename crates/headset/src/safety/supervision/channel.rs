@@ -1,6 +1,6 @@
 //! The members of one safety-critical channel: who is supervised, who is lost, and who has left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayvox_protocol::access::Reachability;
@@ -9,7 +9,7 @@ use quayvox_protocol::datagram::{
     SupervisionRecord,
 };
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelSlice, Revision, UserId};
+use quayvox_routing::{ChannelSlice, Revision, UserId, View};
 
 use super::MemberChange;
 use super::frame_window::SequenceSet;
@@ -18,7 +18,7 @@ use super::member::{AlarmState, Member};
 /// The headset polls its relay while an echo is older than this.
 const POLL_AGE: Duration = Duration::from_millis(1200);
 /// One change may replace a speaker, whose successor is reported slightly later.
-const DEPARTURE_DELAY: Duration = Duration::from_millis(500);
+pub(super) const DEPARTURE_DELAY: Duration = Duration::from_millis(500);
 /// After a join or a failover, an outdated report may precede the current one by this long.
 const REPORT_CORRECTION_TIME: Duration = Duration::from_millis(500);
 /// Echoes that were frozen for less time can wait for the next regular ping.
@@ -26,11 +26,16 @@ const LONG_FREEZE_DURATION: Duration = Duration::from_millis(200);
 /// A channel counts as in use for this long after its latest speech.
 pub(super) const IN_USE_DURATION: Duration = Duration::from_secs(10);
 
-/// The planned end of a member's speech.
+/// A headset that has announced its departure is reported as absent within this time.
+const DEPARTURE_REPORT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The end of a member's speech, by plan or by a restart.
 struct Departure {
     user: UserId,
     at: LocalTime,
     cuts_burst: bool,
+    /// The talker's return as a speaker does not end the alarm of the cut burst; only speech does.
+    needs_speech: bool,
     /// The member was a speaker, and the crew needs another one.
     needs_successor: bool,
     is_sounding: bool,
@@ -49,6 +54,7 @@ impl OwnState {
     fn supervises_member(self, member: &Member) -> bool {
         member.user != self.user
             && member.role != MemberRole::Departed
+            && (member.role == MemberRole::Speaker || !member.is_browser)
             && [self.role, member.role].contains(&MemberRole::Speaker)
     }
 }
@@ -62,6 +68,14 @@ pub(super) struct SupervisedChannel {
     frozen_echoes: Option<(EchoList, LocalTime)>,
     /// The users whom the primary relay can reach.
     present_users: Vec<UserId>,
+    /// Those of `present_users` who may speak, except this headset's user.
+    present_speakers: Vec<UserId>,
+    /// `Reachability::browser_members` of the latest report.
+    browser_users: Vec<u32>,
+    /// The headsets that are in a burst, while no records are sent.
+    unsupervised_talkers: Vec<Member>,
+    /// When each user's headset last announced its departure.
+    departure_times: BTreeMap<UserId, LocalTime>,
     /// The greatest `Reachability::revision` so far.
     report_revision: Option<Revision>,
     /// `Reachability::members` at that revision, and of each report adopted since.
@@ -103,6 +117,18 @@ impl SupervisedChannel {
     pub fn record_played(&mut self, played_at: LocalTime, stamp: &Stamp) {
         self.record_speech(played_at, stamp);
         let (user, stream) = (stamp.route.talker, Some(stamp.stream));
+        // Only its own talker can finish a burst that was cut. Earlier frames may be its remainder.
+        for departure in self.departures.iter_mut().filter(|departure| departure.user == user) {
+            departure.cuts_burst &= played_at < departure.at + DEPARTURE_DELAY;
+        }
+        if !self.sends_records() {
+            let talkers = &mut self.unsupervised_talkers;
+            let previous = talkers.extract_if(.., |talker| talker.user == user).next();
+            let mut talker = (previous.filter(|talker| talker.stream == stream))
+                .unwrap_or_else(|| Member::new(played_at, user, stream, MemberRole::Speaker));
+            talker.record_played(played_at, stamp);
+            talkers.push(talker);
+        }
         if let Some(index) = self.find_member(user, stream).or_else(|| self.find_member(user, None))
         {
             self.members[index].record_played(played_at, stamp);
@@ -121,6 +147,12 @@ impl SupervisedChannel {
 
     fn is_listed(&self, user: UserId) -> bool {
         self.listed_users.as_ref().is_none_or(|users| users.contains(&user))
+    }
+
+    /// Returns whether the absence of `user` would be unplanned.
+    pub fn is_expected(&self, user: UserId) -> bool {
+        (self.report_revision.is_none() || self.reported_users.contains(&user))
+            && !self.departure_times.contains_key(&user)
     }
 
     /// Returns whether the members are waiting for this headset's next record.
@@ -156,18 +188,49 @@ impl SupervisedChannel {
                 user: member.user,
                 at: now,
                 cuts_burst: is_speaker && member.is_in_burst(now),
+                needs_speech: false,
                 needs_successor: is_speaker && (was_lost || now - self.used_at < IN_USE_DURATION),
                 is_sounding: was_lost,
             });
         }
     }
 
-    /// Returns the user who is in a burst that only this headset hears.
-    pub fn find_sole_talker(&self, now: LocalTime, own_user: UserId) -> Option<UserId> {
-        let mut others =
-            self.members.iter().filter(|member| member.user != own_user && member.is_online(now));
-        let talker = others.clone().find(|member| member.is_in_burst(now))?.user;
-        others.all(|member| member.user == talker).then_some(talker)
+    /// Like `add_departure`, for a speaker whose headset sends no regular records.
+    fn add_unsupervised_departure(&mut self, now: LocalTime, user: UserId, was_talking: bool) {
+        self.present_speakers.retain(|speaker| *speaker != user);
+        let talker = self.unsupervised_talkers.extract_if(.., |talker| talker.user == user).next();
+        let cuts_burst = talker.is_some_and(|mut talker| {
+            talker.is_burst_open |= was_talking;
+            talker.is_in_burst(now)
+        });
+        if self.departures.iter().all(|departure| departure.user != user) {
+            self.departures.push(Departure {
+                user,
+                at: now,
+                cuts_burst,
+                needs_speech: false,
+                needs_successor: now - self.used_at < IN_USE_DURATION,
+                is_sounding: false,
+            });
+        }
+    }
+
+    /// Returns the users in a burst that this headset no longer hears with `view`.
+    pub fn collect_gated_talkers(&self, now: LocalTime, view: &View) -> BTreeSet<UserId> {
+        let members = self.members.iter().chain(&self.unsupervised_talkers);
+        members
+            .filter(|member| member.is_burst_gated(now, view))
+            .map(|member| member.user)
+            .collect()
+    }
+
+    /// Returns the users who are known to hear this channel.
+    pub fn collect_listeners(&self, now: LocalTime) -> Vec<UserId> {
+        if !self.sends_records() {
+            return self.present_users.clone();
+        }
+        let is_listening = |member: &&Member| member.is_online(now) && !member.has_failed(now);
+        self.members.iter().filter(is_listening).map(|member| member.user).collect()
     }
 
     pub fn apply_view(&mut self, now: LocalTime, channel: &ChannelSlice, own: OwnState) {
@@ -212,12 +275,26 @@ impl SupervisedChannel {
             }
         }
         self.listed_users = Some(listed_users);
+        self.browser_users.clone_from(&report.browser_members);
         let present_users = report.iter_present_members().map(UserId).collect();
         let previous_users = std::mem::replace(&mut self.present_users, present_users);
+        let was_sending = previous_users.len() <= MAX_SUPERVISED_HEADSETS;
+        self.departure_times
+            .retain(|user, _| previous_users.contains(user) || !report.is_present(user.0));
+        let is_speaker = |state: &Self, user| may_speak(channel, user) && state.is_expected(user);
+        // A talker's absence may be reported before the change that caused it.
+        let talkers = self.unsupervised_talkers.iter().filter(|talker| talker.is_in_burst(now));
+        let talkers = talkers.map(|talker| talker.user);
+        for user in Vec::from_iter(talkers.chain(self.present_speakers.iter().copied())) {
+            if !was_sending && !is_speaker(self, user) {
+                self.add_unsupervised_departure(now, user, false);
+            }
+        }
+        let other_users = self.present_users.iter().copied().filter(|user| *user != own.user);
+        self.present_speakers = other_users.filter(|user| is_speaker(self, *user)).collect();
         if !self.sends_records() {
             return;
         }
-        let was_sending = previous_users.len() <= MAX_SUPERVISED_HEADSETS;
         for &user in &self.present_users {
             let is_known =
                 |member: &Member| member.user == user && member.role != MemberRole::Departed;
@@ -245,10 +322,17 @@ impl SupervisedChannel {
         record: &SupervisionRecord,
         own: OwnState,
         own_stream: StreamId,
+        view: &View,
     ) -> bool {
         let user = record.route.talker;
         if !self.is_listed(user) {
             return false;
+        }
+        if record.role == MemberRole::Departed {
+            self.departure_times.entry(user).or_insert(now);
+            if !self.sends_records() && self.present_speakers.contains(&user) {
+                self.add_unsupervised_departure(now, user, record.is_talking);
+            }
         }
         let placeholder_index = self.find_member(user, None);
         let index = self.find_member(user, Some(record.stream)).or(placeholder_index);
@@ -270,8 +354,12 @@ impl SupervisedChannel {
             MemberRole::OtherChannelSelected => was_speaker && member.stream != Some(record.stream),
             MemberRole::Speaker => false,
         };
-        if is_departure && member.stream.is_some() {
+        let is_burst_cut = was_speaker && member.is_burst_cut(now, record, view);
+        if (is_departure || is_burst_cut) && member.stream.is_some() {
             self.add_departure(now, index, own);
+            for departure in self.departures.iter_mut().filter(|departure| departure.user == user) {
+                departure.needs_speech |= record.role != MemberRole::Listener;
+            }
         }
         let is_waiting = self.members[index].adopt_record(now, record, own_stream);
         if let Some(placeholder_index) = placeholder_index.filter(|other| *other != index) {
@@ -288,7 +376,10 @@ impl SupervisedChannel {
         mut report_change: impl FnMut(UserId, MemberChange),
     ) {
         self.update_limit(now);
+        self.departure_times.retain(|_, time| now - *time < DEPARTURE_REPORT_TIMEOUT);
+        self.unsupervised_talkers.retain(|talker| talker.has_recent_frame(now));
         for member in &mut self.members {
+            member.is_browser = self.browser_users.contains(&member.user.0);
             if !is_tentative(now, member)
                 && !std::mem::replace(&mut member.is_contact_reported, true)
             {
@@ -316,20 +407,23 @@ impl SupervisedChannel {
                 || member.has_recent_record(now)
                 || self.present_users.contains(&member.user)
         });
+        let unsupervised_speakers =
+            if self.sends_records() { &[] } else { &*self.present_speakers };
         self.departures.retain_mut(|departure| {
             let elapsed = now - departure.at;
             if elapsed < DEPARTURE_DELAY && !departure.cuts_burst {
                 return true;
             }
-            let is_burst_cut = departure.cuts_burst && elapsed < IN_USE_DURATION;
-            // Only its own talker can finish a burst that was cut.
-            let has_successor = elapsed >= DEPARTURE_DELAY
-                && self.members.iter().any(|member| {
-                    (member.role, member.alarm) == (MemberRole::Speaker, AlarmState::Inactive)
-                        && member.user != own.user
-                        && (!is_burst_cut || member.user == departure.user)
-                });
-            let is_alarm = (is_burst_cut || departure.needs_successor) && !has_successor;
+            let mut speakers = self.members.iter().filter(|member| {
+                (member.role, member.alarm) == (MemberRole::Speaker, AlarmState::Inactive)
+                    && member.user != own.user
+            });
+            let has_returned = !departure.needs_speech
+                && elapsed >= DEPARTURE_DELAY
+                && speakers.clone().any(|member| member.user == departure.user);
+            let is_burst_cut = departure.cuts_burst && elapsed < IN_USE_DURATION && !has_returned;
+            let has_successor = !unsupervised_speakers.is_empty() || speakers.next().is_some();
+            let is_alarm = is_burst_cut || departure.needs_successor && !has_successor;
             if !std::mem::replace(&mut departure.is_sounding, true) {
                 report_change(
                     departure.user,

@@ -6,7 +6,7 @@ use quayvox_protocol::datagram::{
     ECHO_TIMEOUT, Echo, MemberRole, SpeechLevel, Stamp, StreamId, SupervisionRecord,
 };
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::UserId;
+use quayvox_routing::{Route, UserId, Verdict, View};
 
 use super::frame_window::FrameWindow;
 
@@ -32,6 +32,7 @@ pub(super) struct Member {
     pub is_contact_reported: bool,
     /// A report that cannot have been outdated has listed the user as present.
     pub was_present: bool,
+    pub is_browser: bool,
     /// The timestamp of the newest record, and when it arrived.
     newest_record: Option<(u32, LocalTime)>,
     /// Like `newest_record`, for the newest record whose speech was played too.
@@ -44,6 +45,9 @@ pub(super) struct Member {
     pub is_burst_open: bool,
     /// When the latest frame that was not silent was played.
     audible_at: LocalTime,
+    /// When the latest frame was played, and its route.
+    played_at: LocalTime,
+    played_route: Route,
 }
 
 impl Member {
@@ -56,6 +60,7 @@ impl Member {
             first_contact_at: now,
             is_contact_reported: false,
             was_present: false,
+            is_browser: false,
             alarm: AlarmState::Inactive,
             newest_record: None,
             echoed_record: None,
@@ -64,6 +69,8 @@ impl Member {
             frames: FrameWindow::default(),
             is_burst_open: false,
             audible_at: LocalTime::default(),
+            played_at: LocalTime::default(),
+            played_route: Route::default(),
         }
     }
 
@@ -90,6 +97,7 @@ impl Member {
         if is_new_contact {
             self.frames = FrameWindow::default();
         }
+        self.is_burst_open &= self.stream == Some(record.stream);
         if self.role == MemberRole::Departed {
             self.confirmed_at = now;
         }
@@ -120,6 +128,7 @@ impl Member {
         self.frames.record_played(stamp.sequence);
         self.confirm_record();
         self.is_burst_open = !stamp.is_last;
+        (self.played_at, self.played_route) = (played_at, stamp.route);
         if stamp.level != SpeechLevel::SILENT {
             self.audible_at = played_at;
         }
@@ -157,7 +166,26 @@ impl Member {
     }
 
     pub fn is_in_burst(&self, now: LocalTime) -> bool {
-        self.is_burst_open && now - self.audible_at < ECHO_TIMEOUT
+        self.is_burst_open
+            && self.played_at - self.audible_at < ECHO_TIMEOUT
+            && self.has_recent_frame(now)
+    }
+
+    pub fn has_recent_frame(&self, now: LocalTime) -> bool {
+        now - self.played_at < ECHO_TIMEOUT
+    }
+
+    /// Returns whether the member is in a burst whose frames fail the gate of `view`.
+    pub fn is_burst_gated(&self, now: LocalTime, view: &View) -> bool {
+        self.is_in_burst(now) && view.check_gate(&self.played_route) != Verdict::Pass
+    }
+
+    /// Returns whether `record` shows that a restart or a new route has ended the member's burst.
+    pub fn is_burst_cut(&self, now: LocalTime, record: &SupervisionRecord, view: &View) -> bool {
+        let has_new_route =
+            record.route.lineage > self.played_route.lineage || self.is_burst_gated(now, view);
+        self.is_in_burst(now)
+            && (self.stream != Some(record.stream) || has_new_route && !record.is_talking)
     }
 
     /// Returns whether speech is not known to pass in both directions.

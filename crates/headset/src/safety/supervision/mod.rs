@@ -17,9 +17,9 @@ use quayvox_protocol::datagram::{
     DatagramWriter, FIXED_SPEECH_DELAY, FrameAge, MemberRole, Stamp, StreamId, SupervisionRecord,
 };
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, Route, UserId, Verdict, View};
+use quayvox_routing::{ChannelId, Revision, Route, UserId, Verdict, View};
 
-use channel::{IN_USE_DURATION, OwnState, SupervisedChannel};
+use channel::{DEPARTURE_DELAY, IN_USE_DURATION, OwnState, SupervisedChannel};
 use member::{AlarmState, Member};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -64,11 +64,18 @@ pub(crate) struct MemberRecord {
     pub name: String,
 }
 
-/// A burst that lost its only listener, because a change took this headset out of its channel.
+/// A burst that this headset stopped hearing, because a change took it out of the channel.
 struct CutBurst {
     channel: ChannelId,
     talker: UserId,
+    /// The burst's other listeners before the change. One who remains prevents the alarm.
+    listeners: Vec<UserId>,
+    /// That of the last view with the channel.
+    revision: Revision,
+    /// When the alarm starts.
     at: LocalTime,
+    /// When the talker is heard again, or the channel no longer counts as in use.
+    ends_at: LocalTime,
     is_sounding: bool,
 }
 
@@ -157,19 +164,48 @@ impl Supervision {
             }
             self.channels.insert(slice.id, channel);
         }
-        for (&channel, state) in previous.iter().filter(|(id, _)| view.get_channel(**id).is_none())
-        {
-            if let Some(talker) = state.find_sole_talker(now, view.user.id) {
-                self.cut_bursts.push(CutBurst { channel, talker, at: now, is_sounding: false });
+        self.cut_bursts.retain(|cut| !self.channels.contains_key(&cut.channel));
+        self.restored_members = Vec::new();
+        let Some(previous_view) = self.view.replace(view.clone()) else { return };
+        for (&channel, state) in &previous {
+            for talker in state.collect_gated_talkers(now, view) {
+                let mut listeners = state.collect_listeners(now);
+                listeners.retain(|user| ![talker, previous_view.user.id].contains(user));
+                self.cut_bursts.push(CutBurst {
+                    channel,
+                    talker,
+                    at: if listeners.is_empty() { now } else { now + DEPARTURE_DELAY },
+                    ends_at: now + IN_USE_DURATION,
+                    listeners,
+                    revision: previous_view.revision,
+                    is_sounding: false,
+                });
             }
         }
-        // A crew that moves together, or is put back, is supervised again.
-        self.cut_bursts.retain(|cut| {
-            let mut slices = view.channels.iter().filter(|slice| slice.safety_critical);
-            !slices.any(|slice| slice.speakers.contains_key(&cut.talker))
-        });
-        self.restored_members = Vec::new();
-        self.view = Some(view.clone());
+    }
+
+    /// Cancels the alarm of each cut burst that still has a listener, according to one of `reports`
+    /// from after the change.
+    pub fn resolve_cut_bursts<'a>(&mut self, reports: impl Iterator<Item = &'a Reachability>) {
+        let Some(view) = self.view.as_ref().filter(|_| !self.cut_bursts.is_empty()) else { return };
+        for report in reports {
+            let is_listening = |user: &UserId| {
+                report.online_members.contains(&user.0) && !report.browser_members.contains(&user.0)
+            };
+            self.cut_bursts.retain(|cut| {
+                let is_later = report.channel == cut.channel.0
+                    && report.revision.map(Revision::from) > Some(cut.revision)
+                    && (report.is_final || !report.members.contains(&view.user.id.0));
+                !(is_later
+                    && report.members.contains(&cut.talker.0)
+                    && cut.listeners.iter().any(is_listening))
+            });
+        }
+    }
+
+    /// Returns whether the absence of `user` from `channel` would be unplanned.
+    pub fn is_expected(&self, (channel, user): (ChannelId, UserId)) -> bool {
+        self.channels.get(&channel).is_some_and(|channel| channel.is_expected(user))
     }
 
     /// Takes the primary relay's current report for one channel.
@@ -190,7 +226,7 @@ impl Supervision {
         if let Some(channel) = self.channels.get_mut(&record.route.channel)
             && (!is_gated || view.check_gate(&record.route) == Verdict::Pass)
         {
-            self.is_ping_urgent |= channel.handle_record(now, record, own, self.stream);
+            self.is_ping_urgent |= channel.handle_record(now, record, own, self.stream, view);
         }
     }
 
@@ -203,6 +239,9 @@ impl Supervision {
     }
 
     pub fn record_played(&mut self, played_at: LocalTime, stamp: &Stamp) {
+        for cut in self.cut_bursts.iter_mut().filter(|cut| cut.talker == stamp.route.talker) {
+            cut.ends_at = cut.ends_at.min(played_at);
+        }
         if let Some(channel) = self.channels.get_mut(&stamp.route.channel) {
             channel.record_played(played_at, stamp);
         }
@@ -256,7 +295,8 @@ impl Supervision {
                 sent_mask: channel.sent_frames.get_mask(last_sequence) as u64,
                 echoes: channel.build_echoes(now),
             };
-            if channel.sends_records() && !record.write_record(writer) {
+            let is_needed = channel.sends_records() || role == MemberRole::Departed;
+            if is_needed && !record.write_record(writer) {
                 return false;
             }
             self.written_count += 1;
@@ -298,10 +338,10 @@ impl Supervision {
             }
         }
         self.cut_bursts.retain_mut(|cut| {
-            if !std::mem::replace(&mut cut.is_sounding, true) {
+            if now >= cut.at && !std::mem::replace(&mut cut.is_sounding, true) {
                 report_change(cut.channel, cut.talker, MemberChange::Lost);
             }
-            now < cut.at + IN_USE_DURATION
+            now < cut.ends_at
         });
         let is_ping_due = std::mem::take(&mut self.is_ping_urgent)
             || self.get_next_poll_time().is_some_and(|time| time <= now);
@@ -317,7 +357,10 @@ impl Supervision {
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        let cut_ends = self.cut_bursts.iter().map(|cut| cut.at + IN_USE_DURATION);
+        let cut_ends = self
+            .cut_bursts
+            .iter()
+            .map(|cut| if cut.is_sounding { cut.ends_at } else { cut.at.min(cut.ends_at) });
         cut_ends.chain(self.alarm_at).chain(self.get_next_poll_time()).min()
     }
 
@@ -328,9 +371,12 @@ impl Supervision {
 
     pub fn iter_lost_members(&self) -> impl Iterator<Item = (ChannelId, UserId)> {
         let channels = self.channels.iter();
-        channels
-            .flat_map(|(id, channel)| channel.iter_lost_users().map(|user| (*id, user)))
-            .chain(self.cut_bursts.iter().map(|cut| (cut.channel, cut.talker)))
+        channels.flat_map(|(id, channel)| channel.iter_lost_users().map(|user| (*id, user))).chain(
+            self.cut_bursts
+                .iter()
+                .filter(|cut| cut.is_sounding)
+                .map(|cut| (cut.channel, cut.talker)),
+        )
     }
 
     pub fn start_power_off(&mut self, now: LocalTime, was_talking: bool) {

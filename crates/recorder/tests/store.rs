@@ -223,3 +223,15 @@ fn the_files_of_replaced_recorders_verify_after_each_rotation_of_the_ca() {
         (vec![0, 1, 2], true)
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn the_deletion_of_the_newest_file_is_reported_after_a_restart() {
+    let (directory, _, credentials, mut store) = create_store();
+    write_frame(&mut store, START_MS, START_MS);
+    write_frame(&mut store, START_MS + 60_000, START_MS);
+    fs::remove_file(&list_segments(directory.path())[1]).unwrap();
+    let (times, has_damage) = query_frames(&open_store(directory.path(), &credentials).unwrap());
+    assert_eq!(times, [0]);
+    assert!(has_damage, "known issue: the deletion is not reported");
+}

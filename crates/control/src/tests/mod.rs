@@ -7,6 +7,7 @@ mod damage;
 mod degraded_nodes;
 mod distribution;
 mod formats;
+mod known_issues;
 mod mock_relay;
 mod random_faults;
 mod rebuild;

@@ -194,3 +194,14 @@ fn frames_are_inaudible_from_shortly_before_the_earpiece_is_reported_lost() {
     assert!(batch.receipts.iter().map(|receipt| receipt.inaudible_count).eq([20, 50, 50, 0]));
     assert_eq!(batch.alarms[1].time_ms - batch.alarms[0].time_ms, 1000);
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_power_loss_after_several_bursts_loses_no_receipt() {
+    let mut fixture = Fixture::new();
+    fixture.receive_status(Vec::new(), false);
+    (0..8).for_each(|_| fixture.play_burst());
+    let kept_count =
+        count_played(&fixture.take_batches()) + count_played(&fixture.store.get_record().receipts);
+    assert!(kept_count >= 50, "known issue: {kept_count} of 400 played frames are sent or stored");
+}

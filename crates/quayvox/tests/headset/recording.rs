@@ -2,6 +2,7 @@
 
 mod clocks;
 mod history;
+mod known_issues;
 
 use std::ops::Range;
 use std::path::PathBuf;

@@ -145,7 +145,7 @@ impl Testbed {
         testbed
     }
 
-    fn create_client(&self, index: usize, headset: HeadsetId, site: SiteId) -> Client {
+    pub fn create_client(&self, index: usize, headset: HeadsetId, site: SiteId) -> Client {
         Client::new(self.build_config(index, headset, site), StoredState::default(), self.now)
     }
 

@@ -1,0 +1,27 @@
+//! Open bugs. Each test asserts the correct behaviour, and is expected to fail at that assertion.
+
+use quayvox_routing::Role;
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_recording_survives_the_loss_of_each_recorders_disk_in_turn() {
+    let (mut cluster, [anna]) = start_recorded_crew(2, ["anna"]);
+    let interval = record_tone(&cluster, "crew", &anna);
+    // Empties the backlogs, from which a recorder could get the burst again.
+    let relays = cluster.list_node_names(Role::Relay);
+    relays.iter().for_each(|name| cluster.kill_node(name));
+    relays.iter().for_each(|name| cluster.restart_node(name));
+    for name in cluster.list_node_names(Role::Recorder) {
+        cluster.kill_node(&name);
+        let path = cluster.get_path(&format!("nodes/{name}/node.toml"));
+        std::fs::remove_dir_all(NodeConfig::load(&path).unwrap().data_dir).unwrap();
+        cluster.restart_node(&name);
+        record_tone(&cluster, "crew", &anna);
+    }
+    let events = fetch_timeline(&cluster, "crew", &interval).events;
+    let is_stored =
+        events.iter().flat_map(|event| &event.burst).any(|burst| burst.stored_frame_count > 25);
+    assert!(is_stored, "known issue: no recorder holds the first burst");
+}

@@ -328,6 +328,14 @@ impl State {
             self.removed_nodes
                 .extend(nodes.filter(|id| !applied.snapshot.topology.nodes.contains_key(id)));
         }
+        let undone_version = match &request.command {
+            Some(Command::Change(ChangeCommand { intent: Some(intent), .. }))
+                if request.has_version_3_rules() =>
+            {
+                intent.strip_prefix(UNDO_INTENT_PREFIX).and_then(|version| version.parse().ok())
+            }
+            _ => None,
+        };
         self.snapshot = applied.snapshot;
         self.audit.push_record(AuditRecord {
             delta: applied.delta,
@@ -336,6 +344,7 @@ impl State {
             actor: request.actor.clone(),
             time_ms: request.time_ms,
             inverse,
+            undone_version,
         });
     }
 

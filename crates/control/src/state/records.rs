@@ -7,6 +7,8 @@ use quayvox_routing::{Delta, Revision};
 
 /// The actor of what a node adopts from a relay.
 pub const RECOVERY_ACTOR: &str = "recovery";
+/// The `intent` of an undo is this prefix and the undone version.
+pub const UNDO_INTENT_PREFIX: &str = "undo ";
 
 /// Returns the SHA-256 hash under which the token `text` is stored.
 pub fn hash_token(text: &str) -> Bytes {
@@ -187,6 +189,9 @@ pub struct AuditRecord {
     /// version. `None` if it altered no user or channel, or altered a site, node or headset.
     #[prost(bytes = "bytes", optional, tag = 6)]
     pub inverse: Option<Bytes>,
+    /// The version that this change undoes. It is always `None` below rules version 3.
+    #[prost(uint64, optional, tag = 7)]
+    pub undone_version: Option<u64>,
 }
 
 impl AuditRecord {

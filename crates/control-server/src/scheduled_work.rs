@@ -1,6 +1,6 @@
 //! What a schedule stores, and how its names follow renames and removals until it runs.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use quayvox_control::ScheduledChange;
 use quayvox_roster::{PlanOptions, Roster};
@@ -24,12 +24,10 @@ impl ScheduledWork {
     pub fn into_schedule(self, state: &NodeState, due_at_ms: i64) -> ScheduledChange {
         let references = self.list_references();
         let mut ids = NameIds::new(&state.snapshot, &references);
-        let replaced_names = collect_replaced_names(state, due_at_ms);
-        for reference in references.iter().filter(|reference| reference.number.is_none()) {
-            if replaced_names.contains(&(reference.kind, fold_name(reference.name))) {
-                ids.set_id(*reference, Some(UNCREATED_ID));
-            }
-        }
+        let mut replaced_names = collect_replaced_names(state, due_at_ms);
+        ids.replacing_schedules = (references.iter())
+            .filter_map(|reference| replaced_names.remove_entry(&reference.build_replacement_key()))
+            .collect();
         let needs_admin = match &self {
             Self::Operations(operations) => operations.iter().any(Operation::needs_admin),
             Self::Roster(..) => false,
@@ -52,7 +50,13 @@ impl ScheduledWork {
             matches!((&work, reference.kind), (Self::Roster(..), EntityKind::Channel))
                 && ids.get_id(*reference).is_none()
         });
-        ids.bind_later_names(state, &references);
+        ids.bind_later_names(state, &references, matches!(work, Self::Roster(..)));
+        let blocked_keys = collect_blocked_replacements(state, &ids);
+        for reference in references {
+            if blocked_keys.contains(&reference.build_replacement_key()) {
+                ids.set_id(reference, Some(UNCREATED_ID));
+            }
+        }
         // A roster that was to create a channel still does, though one of that name has come and gone.
         for reference in new_channels {
             let id = ids.get_id(reference);
@@ -82,25 +86,57 @@ impl ScheduledWork {
     }
 }
 
-/// Returns the folded names that a batch due by `due_at_ms` frees, and then gives to a new entity.
-fn collect_replaced_names(state: &NodeState, due_at_ms: i64) -> HashSet<(EntityKind, String)> {
-    let mut replaced_names = HashSet::new();
-    for schedule in state.schedules.iter_due(due_at_ms) {
+/// Returns [`NameIds::replacing_schedules`] for each name that the batches due by `due_at_ms` free,
+/// and then give to a new entity.
+fn collect_replaced_names(state: &NodeState, due_at_ms: i64) -> BTreeMap<String, Vec<String>> {
+    let (mut replaced_names, mut freed_names) = (BTreeMap::<_, Vec<_>>::new(), HashSet::new());
+    let mut schedules = Vec::from_iter(state.schedules.iter_due(due_at_ms));
+    schedules.sort_by_key(|schedule| schedule.get_sort_key());
+    for schedule in schedules {
         let Ok(ScheduledWork::Operations(operations)) = serde_json::from_slice(&schedule.payload)
         else {
             continue;
         };
-        let mut freed_names = HashSet::new();
-        for (kind, old_name, new_name) in operations.iter().filter_map(Operation::get_name_change) {
-            match [old_name, new_name].map(|name| Some((kind, fold_name(name?)))) {
-                [None, Some(added)] if freed_names.contains(&added) => {
-                    replaced_names.insert(added);
+        for operation in &operations {
+            match build_replacement_keys(operation) {
+                [None, Some(added)] if freed_names.remove(&added) => {
+                    replaced_names.entry(added).or_default().push(schedule.id.clone());
                 }
                 [freed, _] => freed_names.extend(freed),
             }
         }
     }
     replaced_names
+}
+
+/// Returns the keys of the name that `operation` frees, and of the one that it assigns.
+fn build_replacement_keys(operation: &Operation) -> [Option<String>; 2] {
+    let Some((kind, old_name, new_name)) = operation.get_name_change() else { return [None, None] };
+    [old_name, new_name].map(|name| Some(Reference::new(kind, name?).build_replacement_key()))
+}
+
+/// Returns the keys of the names whose last replacement is suspended or held back.
+fn collect_blocked_replacements(state: &NodeState, ids: &NameIds) -> HashSet<String> {
+    let (mut blocked_keys, mut held_back_keys) = (HashSet::new(), BTreeMap::new());
+    for (key, schedule_ids) in &ids.replacing_schedules {
+        let last = schedule_ids.iter().rev().find_map(|id| state.schedules.records.get(id));
+        let Some(schedule) = last else { continue };
+        let keys: &mut HashSet<_> = held_back_keys.entry(&schedule.id).or_insert_with(|| {
+            let operations = decode_held_back(schedule).into_iter();
+            operations
+                .filter_map(|operation| build_replacement_keys(&operation)[1].take())
+                .collect()
+        });
+        if keys.contains(key) || schedule.is_suspended(&state.principals) {
+            blocked_keys.insert(key.clone());
+        }
+    }
+    blocked_keys
+}
+
+fn decode_held_back(schedule: &ScheduledChange) -> Vec<Operation> {
+    let held_back = schedule.result.as_ref().and_then(|result| result.held_back.as_ref());
+    held_back.and_then(|bytes| Change::decode(bytes).ok()).unwrap_or_default().operations
 }
 
 /// Gives a roster's cells the current name and number of the entity that they were bound to.
@@ -208,12 +244,12 @@ pub fn list_outstanding_operations(
     schedule: &ScheduledChange,
     state: &NodeState,
 ) -> Vec<Operation> {
-    let held_back = schedule.result.as_ref().and_then(|result| result.held_back.as_ref());
-    let Some(Ok(Change { operations })) = held_back.map(|bytes| Change::decode(bytes)) else {
-        return Vec::new();
-    };
+    let operations = decode_held_back(schedule);
+    if operations.is_empty() {
+        return operations;
+    }
     let RunReport { mut held_back_ids, new_listener_indexes, .. } = RunReport::load(schedule);
-    held_back_ids.bind_later_names(state, &Reference::collect_from(&operations));
+    held_back_ids.bind_later_names(state, &Reference::collect_from(&operations), false);
     let mut translator = NameTranslator::new(held_back_ids, &state.snapshot);
     let (mut snapshot, mut outstanding) = (state.snapshot.clone(), Vec::new());
     for (index, mut operation) in operations.into_iter().enumerate() {

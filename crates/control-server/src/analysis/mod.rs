@@ -5,6 +5,7 @@ pub mod audit_format;
 pub mod effect;
 pub mod explanation;
 mod held_back;
+mod name_binding;
 pub mod name_history;
 pub mod name_ids;
 pub mod name_translator;

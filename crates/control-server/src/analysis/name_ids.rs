@@ -6,6 +6,7 @@ use quayvox_control::AuditRecord;
 use quayvox_routing::*;
 use serde::{Deserialize, Serialize};
 
+use super::name_binding::{NameBinding, Transition};
 use crate::state::NodeState;
 
 /// The id of a name whose entity has not been created. Real ids start at 1.
@@ -39,6 +40,11 @@ impl<'a> Reference<'a> {
         roster.iter_names().map(|(kind, name, number)| Self { kind, name, number }).collect()
     }
 
+    pub fn build_replacement_key(self) -> String {
+        let prefix = if self.kind == EntityKind::User { "user" } else { "channel" };
+        format!("{prefix}:{}", self.build_key())
+    }
+
     fn build_key(self) -> String {
         match self.number {
             Some(number) => fold_name(&qualify_name(self.name, number)),
@@ -46,7 +52,7 @@ impl<'a> Reference<'a> {
         }
     }
 
-    fn find_id(self, snapshot: &Snapshot, resolver: &NameResolver) -> Option<u32> {
+    pub(super) fn find_id(self, snapshot: &Snapshot, resolver: &NameResolver) -> Option<u32> {
         let Some(number) = self.number else {
             let name = resolver.resolve_reference(self.kind, self.name);
             return find_entity_id(snapshot, self.kind, &name);
@@ -62,6 +68,10 @@ pub struct NameIds {
     channels: BTreeMap<String, u32>,
     /// When the names were bound. Release 0.2.0 stored none, and bound a roster row by its name only.
     pub revision: Option<Revision>,
+    /// The ids of the earlier schedules that give a name to a new entity, in the order of their
+    /// runs. The key is that of [`Reference::build_replacement_key`].
+    #[serde(default)]
+    pub replacing_schedules: BTreeMap<String, Vec<String>>,
 }
 
 impl NameIds {
@@ -106,84 +116,120 @@ impl NameIds {
         self.revision = Some(snapshot.revision);
     }
 
-    /// Binds each of `references` that has no entity to the first one that has since got its name.
-    pub fn bind_later_names(&mut self, state: &NodeState, references: &[Reference]) {
-        let mut unbound = BTreeMap::<_, Vec<_>>::new();
-        for reference in references.iter().filter(|reference| !self.is_bound(**reference)) {
-            unbound
-                .entry(NameKey::new(reference.kind, reference.name))
-                .or_default()
-                .push(*reference);
+    /// Binds each of `references` that has no entity to the first one that has since got its name,
+    /// and follows scheduled replacements. A change that was reverted does not count. With
+    /// `creates_unbound`, an unbound name meant a new entity, so an older one is bound only while
+    /// it has that name.
+    pub fn bind_later_names(
+        &mut self,
+        state: &NodeState,
+        references: &[Reference],
+        creates_unbound: bool,
+    ) {
+        let Some(revision) = self.revision else { return };
+        let references = references.iter().map(|item| (item.build_replacement_key(), *item));
+        let mut bindings =
+            Vec::from_iter(BTreeMap::from_iter(references).into_iter().map(|(key, reference)| {
+                let id = self.get_id(reference).filter(|id| *id != UNCREATED_ID);
+                NameBinding::new(
+                    reference,
+                    id,
+                    self.replacing_schedules.get(&key).map_or(0, Vec::len),
+                )
+            }));
+        bindings.retain(|binding| {
+            binding.accepts_assignment() || binding.find_name(&state.snapshot).is_none()
+        });
+        if bindings.is_empty() {
+            return;
         }
-        let Some(revision) = self.revision.filter(|_| !unbound.is_empty()) else { return };
-        // The names that were assigned, together with the other names of their entities.
-        let (mut assigned, mut first_revision) = (BTreeSet::new(), None);
-        for record in
-            state.audit.iter_from(revision).filter(|later| later.get_revision() > revision)
-        {
-            let changes = list_name_changes(&record);
-            if let Some(first_revision) = first_revision
-                && changes.iter().flatten().any(|key| assigned.contains(key))
-            {
-                return self.bind_by_replay(state, first_revision, &unbound);
+        match collect_final_assignments(state, revision, &bindings) {
+            Some(keys) => {
+                let transition = Transition::new(None, &state.snapshot, &state.snapshot);
+                let assigned = bindings.iter_mut().filter(|binding| keys.contains(&binding.key));
+                assigned.for_each(|binding| binding.bind_owner(&transition));
             }
-            for keys in changes {
-                if keys.iter().any(|key| unbound.contains_key(key)) {
-                    first_revision.get_or_insert(record.get_revision());
-                    assigned.extend(keys);
+            None => bind_by_replay(state, revision, &mut bindings, creates_unbound),
+        }
+        for binding in bindings.iter().filter(|binding| binding.get_id().is_some()) {
+            self.set_id(binding.reference, binding.get_id());
+        }
+    }
+}
+
+/// Returns the unbound names that were assigned after `revision`, together with the other names of
+/// their entities. Returns `None` if the current snapshot does not determine all `bindings`.
+fn collect_final_assignments(
+    state: &NodeState,
+    revision: Revision,
+    bindings: &[NameBinding],
+) -> Option<BTreeSet<NameKey>> {
+    let [unbound, replaced] = [false, true].map(|is_bound| {
+        let bindings = bindings.iter().filter(|binding| {
+            binding.accepts_assignment() && binding.get_id().is_some() == is_bound
+        });
+        BTreeSet::from_iter(bindings.map(|binding| &binding.key))
+    });
+    let has_bound_name = bindings.iter().any(|binding| binding.get_id().is_some());
+    let mut assigned = BTreeSet::new();
+    for record in state.audit.iter_from(revision).filter(|later| later.get_revision() > revision) {
+        let changes = list_name_changes(&record);
+        let may_revert_removal = has_bound_name && record.undone_version.is_some();
+        if (changes.iter().flatten())
+            .any(|key| may_revert_removal || assigned.contains(key) || replaced.contains(key))
+        {
+            return None;
+        }
+        let changes = changes.into_iter();
+        assigned
+            .extend(changes.filter(|keys| keys.iter().any(|key| unbound.contains(key))).flatten());
+    }
+    (revision.lineage == state.snapshot.revision.lineage).then_some(assigned)
+}
+
+fn bind_by_replay(
+    state: &NodeState,
+    revision: Revision,
+    bindings: &mut [NameBinding],
+    creates_unbound: bool,
+) {
+    let follow_restore = |bindings: &mut [NameBinding], before: &Snapshot, after: &Snapshot| {
+        // A forced recovery keeps the routes and the version.
+        if before.revision.version != after.revision.version {
+            let transition = Transition::new(None, before, after);
+            bindings.iter_mut().for_each(|binding| binding.follow_restore(&transition));
+        }
+    };
+    let mut previous = state.snapshot_cache.rebuild_snapshot(state, revision);
+    let unrelated = previous.clone().filter(|_| creates_unbound);
+    for record in state.audit.iter_from(revision).filter(|later| later.get_revision() > revision) {
+        let base = record.delta.get_base_revision();
+        let before = (previous.clone().filter(|snapshot| snapshot.revision == base))
+            .or_else(|| state.snapshot_cache.rebuild_snapshot(state, base));
+        let Some(before) = before else { return };
+        previous.inspect(|previous| follow_restore(bindings, previous, &before));
+        let Ok(Applied { snapshot, affected, .. }) = before.apply_delta(&record.delta) else {
+            return;
+        };
+        let keys = BTreeSet::from_iter(list_name_changes(&record).concat());
+        if !keys.is_empty() {
+            let transition = Transition::new(Some(&record), &before, &snapshot);
+            for binding in &mut *bindings {
+                let is_affected = binding.get_id().is_some_and(|id| match binding.reference.kind {
+                    EntityKind::User => affected.users.binary_search(&UserId(id)).is_ok(),
+                    _ => affected.channels.binary_search(&ChannelId(id)).is_ok(),
+                });
+                if is_affected || record.undone_version.is_some() {
+                    binding.follow_change(&transition, unrelated.as_ref());
+                }
+                if keys.contains(&binding.key) {
+                    binding.bind_owner(&transition);
                 }
             }
         }
-        let references = assigned.iter().filter_map(|key| unbound.get(key)).flatten();
-        self.bind_new_names(&state.snapshot, references);
+        previous = Some(snapshot);
     }
-
-    fn bind_by_replay(
-        &mut self,
-        state: &NodeState,
-        first_revision: Revision,
-        unbound: &BTreeMap<NameKey, Vec<Reference>>,
-    ) {
-        let mut previous: Option<Snapshot> = None;
-        for record in state.audit.iter_from(first_revision) {
-            let Some(snapshot) = previous
-                .and_then(|snapshot| Some(snapshot.apply_delta(&record.delta).ok()?.snapshot))
-                .or_else(|| state.snapshot_cache.rebuild_snapshot(state, record.get_revision()))
-            else {
-                return;
-            };
-            let keys = BTreeSet::from_iter(list_name_changes(&record).concat());
-            self.bind_new_names(
-                &snapshot,
-                keys.iter().filter_map(|key| unbound.get(key)).flatten(),
-            );
-            previous = Some(snapshot);
-        }
-    }
-
-    fn bind_new_names<'a>(
-        &mut self,
-        snapshot: &Snapshot,
-        references: impl Iterator<Item = &'a Reference<'a>>,
-    ) {
-        let resolver = NameResolver::new(snapshot);
-        for &reference @ Reference { kind, name, number } in references {
-            // The number of a row for a new person may have gone to another person.
-            let has_listed_name = |id: &u32| {
-                NameKey::new(kind, &snapshot.users[&UserId(*id)].name) == NameKey::new(kind, name)
-            };
-            if !self.is_bound(reference)
-                && let Some(id) = reference.find_id(snapshot, &resolver)
-                && (number.is_none() || has_listed_name(&id))
-            {
-                self.set_id(reference, Some(id));
-            }
-        }
-    }
-
-    fn is_bound(&self, reference: Reference) -> bool {
-        self.get_id(reference).is_some_and(|id| id != UNCREATED_ID)
-    }
+    previous.inspect(|previous| follow_restore(bindings, previous, &state.snapshot));
 }
 
 /// Returns [`Operation::list_changed_names`] for each operation of `record`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_api::types::*;
-use quayvox_control::{ChangeCommand, ConflictRule, State};
+use quayvox_control::{ChangeCommand, ConflictRule, State, UNDO_INTENT_PREFIX};
 use quayvox_routing::operation::{ChangeBadge, RevokeHeadset};
 use quayvox_routing::{
     Change, EntityKind, NameResolver, NameUse, Operation, Revision, Snapshot, User, Version,
@@ -205,7 +205,7 @@ async fn undo_change(
     let base_version = Some(state.snapshot.revision.version);
     let request =
         ChangeRequest { key, base_version, confirmed, ..ChangeRequest::new(Change { operations }) };
-    let intent = Some(format!("undo {version}"));
+    let intent = Some(format!("{UNDO_INTENT_PREFIX}{version}"));
     let conflict_rule = ConflictRule::SameMembership.into();
     submit_change(&caller, request, ChangeCommand { conflict_rule, intent, ..Default::default() })
         .await

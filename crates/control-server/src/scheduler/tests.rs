@@ -1,4 +1,4 @@
-use quayvox_control::Rejection;
+use quayvox_control::{Rejection, Restore, UNDO_INTENT_PREFIX};
 use quayvox_roster::{PlanOptions, Roster};
 use quayvox_routing::operation::*;
 use quayvox_routing::{Lineage, Revision, Snapshot};
@@ -67,8 +67,27 @@ impl NodeState {
         }
     }
 
+    fn undo_last_change(&mut self) {
+        let version = self.snapshot.revision.version;
+        let inverse = self.find_audit_record(version).unwrap().inverse.clone().unwrap();
+        let command = ChangeCommand::new(&Change::decode(&inverse).unwrap());
+        let intent = Some(format!("{UNDO_INTENT_PREFIX}{version}"));
+        self.apply_command(ChangeCommand { intent, ..command }).unwrap();
+    }
+
+    /// Applies `operation`, and reverts it with a restore or an undo.
+    fn apply_and_revert(&mut self, operation: &Operation, uses_restore: bool) {
+        let restore = Restore { backup: self.replicated.encode().into(), ..Default::default() };
+        self.apply_operations(std::slice::from_ref(operation));
+        if uses_restore {
+            self.apply_command(Command::Restore(restore)).unwrap();
+        } else {
+            self.undo_last_change();
+        }
+    }
+
     fn schedule_work(&mut self, id: &str, work: ScheduledWork) {
-        let schedule = ScheduledChange { id: id.into(), ..work.into_schedule(self, 0) };
+        let schedule = ScheduledChange { id: id.into(), ..work.into_schedule(self, i64::MAX) };
         self.apply_command(Command::Schedule(schedule)).unwrap();
     }
 
@@ -164,6 +183,87 @@ fn batch_means_the_channel_with_which_an_earlier_schedule_replaces_one() {
         state.complete_run("first");
         state.complete_run("second");
         assert_eq!(state.describe_members(channel), expected_members);
+    }
+}
+
+#[test]
+fn reverted_change_does_not_affect_a_roster() {
+    for operation in [
+        rename_channel("Yard", "Night"),
+        rename_user("Bo", "Di"),
+        Operation::add_user("Di"),
+        remove_channel("Gate"),
+        remove_user("Cy"),
+    ] {
+        for (uses_restore, adds_user) in
+            [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let mut state = create_state();
+            // The audit log of `create_state` has no base snapshot until a restore adds one.
+            state.apply_and_revert(&Operation::mute_user("Cy"), true);
+            // The removal of a user with a headset cannot be undone.
+            state.apply_operations(&[RevokeHeadset { user: "Cy".into(), headset: 1 }.into()]);
+            state.schedule_roster("night", "Cy;3;Night\nDi;;Gate");
+            state.apply_and_revert(&operation, uses_restore);
+            state.apply_operations(adds_user.then(|| Operation::add_user("Di")).as_slice());
+            let case = format!("{operation:?}, {uses_restore}, {adds_user}");
+            assert_eq!(state.complete_run("night"), 0, "{case}");
+            let members = ["Night", "Gate", "Yard"].map(|name| state.describe_members(name));
+            assert_eq!(members, ["Cy (3)", "Di", ""], "{case}");
+        }
+    }
+}
+
+#[test]
+fn roster_ignores_an_existing_channel_that_had_its_name_temporarily() {
+    let mut state = create_state();
+    state.schedule_roster("night", "Cy;3;Night");
+    state.apply_operations(&[rename_channel("Gate", "Night"), rename_channel("Night", "Port")]);
+    state.complete_run("night");
+    assert_eq!(["Night", "Port"].map(|name| state.describe_members(name)), ["Cy (3)", ""]);
+}
+
+#[test]
+fn batch_follows_a_channel_through_each_undo_of_its_removal() {
+    for (undo_count, expected_members) in [(1, "Cy (3)"), (2, "absent"), (3, "Cy (3)")] {
+        let mut state = create_state();
+        state.schedule_batch("night", &[join_channel("Cy", "Gate")]);
+        state.apply_operations(&[rename_channel("Gate", "Port"), remove_channel("Port")]);
+        (0..undo_count).for_each(|_| state.undo_last_change());
+        state.apply_operations(&[Operation::add_channel("Gate")]);
+        state.complete_run("night");
+        assert_eq!(
+            ["Port", "Gate"].map(|name| state.describe_members(name)),
+            [expected_members, ""]
+        );
+    }
+}
+
+#[test]
+fn batch_means_the_last_replacement_that_was_not_cancelled() {
+    let replacement = [remove_channel("Gate"), Operation::add_channel("Gate")];
+    let retirement = [rename_channel("Gate", "Old"), Operation::add_channel("Gate")];
+    for (batches, cancelled_ids) in [
+        ([&replacement[..], &replacement], &[][..]),
+        ([&replacement, &replacement], &["second"]),
+        ([&replacement, &replacement], &["first"]),
+        ([&replacement, &replacement], &["first", "second"]),
+        ([&replacement, &retirement], &[]),
+        ([&replacement[..1], &replacement[1..]], &[]),
+        ([&retirement[..1], &retirement[1..]], &[]),
+    ] {
+        let mut state = create_state();
+        state.schedule_batch("first", batches[0]);
+        state.schedule_batch("second", batches[1]);
+        state.schedule_batch("third", &[join_channel("Cy", "Gate")]);
+        for id in ["first", "second", "third"] {
+            if cancelled_ids.contains(&id) {
+                state.apply_command(Command::CancelScheduled(id.into())).unwrap();
+            } else {
+                assert_eq!(state.complete_run(id), 0, "{id} of {batches:?}, {cancelled_ids:?}");
+            }
+        }
+        assert_eq!(state.describe_members("Gate"), "Cy (3)", "{batches:?}, {cancelled_ids:?}");
     }
 }
 

@@ -20,7 +20,7 @@ mod workbook;
 mod workbook_limits;
 
 pub use export::{ExportError, ExportFormat, export_roster};
-pub use identity::find_listed_user;
+pub use identity::{find_listed_user, resembles_name};
 pub use parse::{ParseRosterError, Roster};
 pub use plan::{Plan, PlanOptions};
 pub use preview::{InvalidRoster, Membership, RosterPreview, RowIssue, UserChange};

@@ -3,13 +3,14 @@
 use std::collections::{BTreeSet, HashMap};
 
 use quayvox_control::AuditRecord;
-use quayvox_routing::operation::{Join, Leave};
+use quayvox_routing::operation::{Join, Leave, Move, Mute, Unmute};
 use quayvox_routing::{
-    Affected, Applied, Channel, ChannelId, NameKey, Operation, SiteId, Snapshot, User, UserId,
+    Affected, Applied, Channel, ChannelId, EntityKind, NameKey, Operation, SiteId, Snapshot, User,
+    UserId,
 };
 
 use super::name_ids::{NameIds, Reference};
-use super::name_translator::NameTranslator;
+use super::name_translator::{NameTranslator, affects_names};
 use crate::state::NodeState;
 
 /// Gives `inverse`, the operations that revert `record`, the current names of their entities.
@@ -84,29 +85,20 @@ fn omit_unchanged_settings(after: &Snapshot, inverse: &mut [Operation]) {
     }
 }
 
-/// Describes a user whose mute or membership `inverse` reverts, and a later operation has set again.
-/// If that operation repeated the value, the routes show no trace of it.
+/// Describes a user of `inverse` that a later operation names. If that operation repeated a value,
+/// the routes show no trace of it.
 fn find_repeated_operation(
     state: &NodeState,
     record: &AuditRecord,
     inverse: &[Operation],
 ) -> Option<String> {
-    let snapshot = &state.snapshot;
-    let find_field = |operation: &Operation| {
-        let channel = match operation {
-            Operation::Mute(_) | Operation::Unmute(_) => None,
-            Operation::Join(Join { channel, .. }) | Operation::Leave(Leave { channel, .. }) => {
-                Some(snapshot.find_channel(channel)?.id)
-            }
-            _ => return None,
-        };
-        Some((snapshot.find_user(operation.get_user_name()?)?.id, channel))
-    };
-    let fields = BTreeSet::from_iter(inverse.iter().filter_map(find_field));
-    let mut later_fields =
-        iter_later_changes(state, record).flatten().filter_map(|later| find_field(&later));
-    let (id, _) = later_fields.find(|field| fields.contains(field))?;
-    Some(format!("user {:?}", snapshot.users[&id].name))
+    let names = inverse.iter().filter_map(Operation::get_user_name);
+    let keys = BTreeSet::from_iter(names.map(|name| NameKey::new(EntityKind::User, name)));
+    iter_later_changes(state, record).find_map(|operations| {
+        let mut references = Reference::collect_from(&operations).into_iter();
+        let user = references.find(|item| keys.contains(&NameKey::new(item.kind, item.name)))?;
+        Some(format!("user {:?}", user.name))
+    })
 }
 
 /// Describes the first user or channel on which `inverse`, the operations that revert `record`,
@@ -116,9 +108,6 @@ pub fn find_undo_conflict(
     record: &AuditRecord,
     inverse: &[Operation],
 ) -> Option<String> {
-    if let Some(user) = find_repeated_operation(state, record, inverse) {
-        return Some(user);
-    }
     let suspect = inverse.iter().find_map(|operation| match operation {
         Operation::UpdateChannel(update) => Some(format!("channel {:?}", update.channel)),
         Operation::RemoveChannel(removal) => Some(format!("channel {:?}", removal.channel)),
@@ -134,7 +123,8 @@ pub fn find_undo_conflict(
             (user.get_edit_version() > record.get_revision().version)
                 .then(|| format!("user {:?}", user.name))
         }
-    })?;
+    });
+    let suspect = suspect.or_else(|| find_repeated_operation(state, record, inverse))?;
     replay_later_changes(state, record).unwrap_or(Some(suspect))
 }
 
@@ -157,7 +147,8 @@ fn replay_later_changes(
             snapshot = snapshot.start_lineage(later.get_revision().lineage);
         }
         let applied = snapshot.apply_delta(&later.delta).or(Err(IncompleteHistory))?;
-        if let Some(conflict) = undone.find_conflict(&applied) {
+        let conflict = undone.find_conflict(&applied);
+        if let Some(conflict) = conflict.or_else(|| undone.find_repetition(&later, snapshot)) {
             return Ok(Some(conflict));
         }
         snapshot = applied.snapshot;
@@ -185,6 +176,91 @@ impl UndoneChange {
         let mut channels = later.affected.channels.iter();
         let id = channels.find(|id| self.has_channel_conflict(**id, &later.snapshot))?;
         Some(format!("channel {:?}", self.after.channels.get(id)?.name))
+    }
+
+    /// Describes the first user or channel for which `later`, which applies to `snapshot`, sets a
+    /// value that this change altered, even if it sets the same value.
+    fn find_repetition(&self, later: &AuditRecord, mut snapshot: Snapshot) -> Option<String> {
+        // An undo restates settings that it does not revert.
+        if later.undone_version.is_some() {
+            return None;
+        }
+        for operation in later.delta.decode_change().unwrap_or_default().operations {
+            if self.sets_altered_value(&operation, &snapshot) == Some(true) {
+                let references = Reference::collect_from(std::slice::from_ref(&operation));
+                return references
+                    .first()
+                    .map(|Reference { kind, name, .. }| format!("{kind} {name:?}"));
+            }
+            if affects_names(&operation)
+                && let Ok(applied) = snapshot.apply_change(&operation.into())
+            {
+                snapshot = applied.snapshot;
+            }
+        }
+        None
+    }
+
+    /// `snapshot` resolves the names of `operation`. Returns `None` if one of its entities does not
+    /// exist both before and after this change.
+    fn sets_altered_value(&self, operation: &Operation, snapshot: &Snapshot) -> Option<bool> {
+        let Self { before, after, .. } = self;
+        let find_user = |name: &str| {
+            let id = snapshot.find_user(name)?.id;
+            before.users.get(&id).zip(after.users.get(&id))
+        };
+        let find_channel = |name: &str| {
+            let id = snapshot.find_channel(name)?.id;
+            before.channels.get(&id).zip(after.channels.get(&id))
+        };
+        let is_membership_altered = |user: &str, channel: &str| {
+            find_user(user).zip(find_channel(channel)).is_some_and(|((user, _), (old, new))| {
+                old.listeners.contains(&user.id) != new.listeners.contains(&user.id)
+                    || old.speakers.contains_key(&user.id) != new.speakers.contains_key(&user.id)
+            })
+        };
+        Some(match operation {
+            Operation::Mute(Mute { user }) | Operation::Unmute(Unmute { user }) => {
+                find_user(user).map(|(old, new)| old.muted != new.muted)?
+            }
+            Operation::Join(Join { user, channel, .. })
+            | Operation::Leave(Leave { user, channel }) => is_membership_altered(user, channel),
+            Operation::Move(Move { user, from, to }) => {
+                is_membership_altered(user, from) || is_membership_altered(user, to)
+            }
+            Operation::UpdateUser(update) => {
+                let (old, new) = find_user(&update.user)?;
+                let sets_name = update.name.is_some() || update.number.is_some();
+                let is_set = [sets_name, update.site.is_some(), update.dispatcher.is_some()];
+                has_common_change([compare_users(old, new), is_set])
+            }
+            Operation::UpdateChannel(update) => {
+                let (old, new) = find_channel(&update.channel)?;
+                let is_set = [
+                    update.name.is_some(),
+                    update.site.is_some(),
+                    update.priority.or(update.evacuation).is_some(),
+                    update.safety_critical.is_some(),
+                    update.recorded.is_some(),
+                    false,
+                ];
+                has_common_change([compare_channels(old, new), is_set])
+            }
+            Operation::AddPatch(patch) => {
+                let channels =
+                    Vec::from_iter(patch.channels.iter().filter_map(|name| find_channel(name)));
+                channels.iter().any(|(old, new)| {
+                    channels
+                        .iter()
+                        .any(|(other, _)| is_patched(new, other.id) && !is_patched(old, other.id))
+                })
+            }
+            Operation::RemovePatch(removal) => {
+                let (old, new) = find_channel(&removal.channel)?;
+                old.patches.iter().any(|link| !is_patched(new, link.channel))
+            }
+            _ => false,
+        })
     }
 
     fn has_channel_conflict(&self, id: ChannelId, later: &Snapshot) -> bool {
@@ -253,6 +329,10 @@ fn compare_users(left: &User, right: &User) -> [bool; 3] {
         left.site != right.site,
         left.dispatcher != right.dispatcher,
     ]
+}
+
+fn is_patched(channel: &Channel, other: ChannelId) -> bool {
+    channel.patches.iter().any(|link| link.channel == other)
 }
 
 fn has_common_change<const N: usize>([undone, later]: [[bool; N]; 2]) -> bool {

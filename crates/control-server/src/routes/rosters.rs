@@ -11,6 +11,7 @@ use quayvox_api::{generate_key, parse_time};
 use quayvox_control::{ChangeCommand, Command, ConflictRule};
 use quayvox_roster::{
     ExportFormat, ParseRosterError, Plan, PlanOptions, Roster, RosterPreview, UserChange,
+    resembles_name,
 };
 use quayvox_routing::{Operation, Revision, Snapshot, Version};
 use serde::Deserialize;
@@ -93,12 +94,18 @@ impl RosterQuery {
         Ok((is_large.then_some(permit), roster))
     }
 
-    fn require_matching_names(&self, preview: &RosterPreview) -> HttpResult<()> {
+    /// `confirmed` also accepts the risks that `describe_risks` returns, so the error lists them.
+    fn require_matching_names(
+        &self,
+        preview: &RosterPreview,
+        describe_risks: impl FnOnce() -> Option<String>,
+    ) -> HttpResult<()> {
         let mismatches = preview.changes.iter().filter_map(UserChange::describe_name_mismatch);
-        let message = join_first_items(mismatches, "; ");
+        let mut message = join_first_items(mismatches, "; ");
         if message.is_empty() || self.confirmed {
             return Ok(());
         }
+        message.extend(block_in_place(describe_risks).map(|risks| format!("; {risks}")));
         Err(HttpError::new(ErrorCode::ConfirmationRequired, message))
     }
 
@@ -135,12 +142,32 @@ impl RosterQuery {
             if kind == quayvox_routing::EntityKind::User {
                 row_user.clone_from(number.as_ref().filter(|_| name.is_empty()).unwrap_or(name));
             }
+            let number_owner = number.as_ref().and_then(|number| base.find_user_by_number(number));
+            let reference = Reference { kind, name, number: number.as_deref() };
+            // The name and the number denote two people, which is an issue and not a conflict.
+            if number_owner.is_some() && ids.get_id(reference).is_none() {
+                return Ok(());
+            }
+            // The plan must still report a name that differs from that of the number's owner.
+            let mismatched_name =
+                number_owner.filter(|owner| !resembles_name(name, owner)).map(|_| name.clone());
             let was_new = number.is_none() && ids.get_id(Reference::new(kind, name)).is_none();
             let owner = find_entity_id(current, kind, name).filter(|_| was_new);
-            let result = match owner.map(|id| require_entity_name(base, kind, id, name)) {
+            let mut result = match owner.map(|id| require_entity_name(base, kind, id, name)) {
                 Some(Ok(old_name)) => Err(format!("{kind} {old_name:?} was renamed to {name:?}")),
                 _ => update_listed_name(&ids, current, kind, name, number),
             };
+            if let Some(listed_name) = mismatched_name {
+                if result.is_ok()
+                    && number
+                        .as_ref()
+                        .and_then(|number| current.find_user_by_number(number))
+                        .is_none()
+                {
+                    result = Err(format!("{name:?} no longer has a number"));
+                }
+                *name = listed_name;
+            }
             users.extend(result.is_err().then(|| row_user.clone()));
             result
         });
@@ -273,7 +300,9 @@ async fn apply_roster(
         None => Ok((query.plan_change(&caller, &roster, &state), BTreeSet::new())),
     })?;
     plan.preview.check_issues().map_err(HttpError::invalid)?;
-    query.require_matching_names(&plan.preview)?;
+    query.require_matching_names(&plan.preview, || {
+        SafetyRisks::from_operations(&state, plan.get_operations()).describe_risks()
+    })?;
     let operations = plan.into_operations().map_err(HttpError::invalid)?;
     let submission = async {
         if operations.is_empty() {
@@ -329,7 +358,7 @@ async fn schedule_roster(
     let preview = query.plan_change(&caller, &roster, &state).preview;
     if !state.has_key(&caller.actor, &key) {
         preview.check_issues().map_err(HttpError::invalid)?;
-        query.require_matching_names(&preview)?;
+        query.require_matching_names(&preview, || None)?;
     }
     let prefix = query.file_name.as_ref().map(|name| format!("{name}: ")).unwrap_or_default();
     let mut description = format!("{prefix}roster of {} users", preview.row_count);

@@ -262,3 +262,52 @@ fn number_in_a_batch_denotes_its_owner_after_the_earlier_operations() {
     cluster.run_line("user update 8 --number 9 --badge B3");
     assert_eq!(list_badges(), [false, false, true, true, true]);
 }
+
+#[test]
+fn base_version_does_not_bypass_the_name_check_of_a_roster_row() {
+    let cluster = start_crew();
+    let version = &cluster.run_line("user update Bo --number 7")["version"];
+    let line = format!("roster apply night.csv --base-version {version} --skip-conflicts");
+    for (name, expected_text) in [
+        ("Åse", r#"number "7" belongs to "Bo", not to "Åse""#),
+        ("Carl Holm", r#"row 2 has the name "Carl Holm", but the number of "Bo""#),
+    ] {
+        let roster = format!("Navn;Lønnr.;Kanal\n{name};7;Kran\nSøren;;Kran");
+        std::fs::write(cluster.get_path("night.csv"), roster).unwrap();
+        cluster.expect_failure(&line, 1, expected_text);
+    }
+    cluster.run_line("user update Bo --number 8");
+    cluster.expect_failure(&line, 1, r#"but the number of "Bo""#);
+    cluster.run_line(&format!("{line} --confirm"));
+    assert_eq!(cluster.run_line("user show Bo")["channels"], json!(["Kran"]));
+}
+
+#[test]
+fn undo_conflicts_with_any_later_operation_that_sets_the_same_value() {
+    let cluster = start_crew();
+    for (line, later_lines) in [
+        ("join Bo Kran", &["move Bo --from Kaj --to Kran"][..]),
+        ("channel update Kaj --priority true", &["channel update Kaj --priority true"]),
+        ("user update Bo --dispatcher true", &["user update Bo --dispatcher true"]),
+        ("patch add Kaj Kran", &["patch add Kran Kaj"]),
+        ("join Åse Kran", &["join Åse Kran", "channel update Kran --name Skib"]),
+        ("join Søren Skib", &["join Søren Skib", "user update Søren --name Sven"]),
+    ] {
+        let undo = format!("undo {}", cluster.run_line(line)["version"]);
+        cluster.run_lines(later_lines);
+        cluster.expect_failure(&undo, 1, "was changed");
+    }
+}
+
+#[test]
+fn changes_to_different_settings_can_be_undone_in_reverse_order() {
+    let cluster = start_crew();
+    for lines in [
+        ["channel update Kaj --priority true", "channel update Kaj --site site-0"],
+        ["user update Bo --dispatcher true", "user update Bo --site site-0"],
+    ] {
+        let [first, second] =
+            lines.map(|line| format!("undo {}", cluster.run_line(line)["version"]));
+        cluster.run_lines(&[&second, &first]);
+    }
+}

@@ -43,7 +43,8 @@ def run_test(cluster, is_control):
     print(f"first={first} second={second} muted={is_muted} problems={problems}")
     return (
         not is_muted
-        and f"the acknowledged mute is lost although {holder.name} holds it; versions {first['version']} and {second['version']}"
+        and f"the acknowledged mute is lost although {holder.name} holds it; "
+        f"versions {first['version']} and {second['version']}"
     )
 
 

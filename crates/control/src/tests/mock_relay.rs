@@ -11,7 +11,7 @@ use quayvox_routing::{HashedSnapshot, NodeId};
 use super::cluster::Cluster;
 
 pub struct MockRelay {
-    routes: SignedSnapshot,
+    pub routes: SignedSnapshot,
     /// The control nodes that it reaches.
     pub controls: BTreeSet<u32>,
     pub connections: BTreeMap<u32, ConnectionId>,

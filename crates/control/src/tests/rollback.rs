@@ -252,3 +252,52 @@ fn running_voters_stop_serving_before_a_rebuild_without_them_ends() {
     });
     (2..=3).for_each(|node| assert_refuses_changes(&mut cluster, node));
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn rollback_to_disks_from_before_the_first_start_gives_no_version_twice() {
+    let mut cluster = start_with_relays(3);
+    let mut first_disk = Entries::new();
+    crate::create_genesis(&cluster.get_node(1).get_state().snapshot, "secret")
+        .apply_to(&mut first_disk);
+    let first_outcome = cluster.execute_request(1, build_request("anna"));
+    assert!(matches!(first_outcome, Outcome::Acknowledged(_)));
+    cluster.update_mock_relay(4, 1);
+    cluster.set_reachable_controls(4, &[]);
+    // Otherwise `Cluster` reports the fork before the last assertion does.
+    cluster.hashes.clear();
+    (1..=3).for_each(|node| cluster.replace_disk(node, first_disk.clone()));
+    cluster.advance_ms(20_000);
+    let outcome = cluster.execute_request(1, build_request("bo"));
+    assert!(outcome != first_outcome, "known issue: two changes are {outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn change_that_is_recovered_from_a_compacted_relay_has_an_audit_record() {
+    let mut cluster = start_with_relays(1);
+    let old_disk = cluster.copy_disk(1);
+    // A mock relay holds only a snapshot.
+    add_distributed_user(&mut cluster, "anna");
+    let version = cluster.get_node(1).get_status().revision.version;
+    assert!(cluster.get_node(1).get_state().find_audit_record(version).is_some());
+    add_distributed_user(&mut cluster, "bo");
+    cluster.replace_disk(1, old_disk);
+    cluster.wait_until_converged();
+    assert!(cluster.has_user(1, "anna"));
+    let record = cluster.get_node(1).get_state().find_audit_record(version);
+    assert!(record.is_some(), "known issue: {version:?} has no audit record");
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn relay_that_holds_a_fork_gets_a_new_lineage_to_follow() {
+    let [mut cluster, mut fork] = [1, 1].map(start_with_relays);
+    add_distributed_user(&mut fork, "anna");
+    add_distributed_user(&mut cluster, "bo");
+    cluster.mock_relays.get_mut(&2).unwrap().routes = fork.mock_relays[&2].routes.clone();
+    cluster.add_user(1, "carl");
+    cluster.advance_ms(60_000);
+    let lineage = cluster.get_node(1).get_status().revision.lineage;
+    assert!(lineage.0 > 1, "known issue: the relay cannot apply any change of {lineage:?}");
+}

@@ -507,3 +507,17 @@ fn an_open_emergency_follows_its_sender_to_another_site() {
     testbed.advance_millis(3000);
     assert_eq!(collect_alert_senders(&testbed, LASHER), ["user-1"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_badge_that_was_replaced_during_an_outage_does_not_keep_its_holders_routes() {
+    let mut testbed = start_testbed();
+    testbed.set_link_state(UNIT, LinkState::Down);
+    testbed.apply_change([ChangeBadge { user: "anna".into() }.into()]);
+    present_badge(&mut testbed, "anna", 4000);
+    testbed.set_link_state(UNIT, LinkState::Up);
+    testbed.advance_millis(10_000);
+    assert!(testbed.clients[UNIT].engine.is_ready());
+    let partners = find_partners(&mut testbed);
+    assert!(partners.is_empty(), "known issue: the unit still reaches {partners:?}");
+}

@@ -96,6 +96,8 @@ impl State {
                 return self.redeem_token(request, redemption);
             }
             Command::Headset(command) => {
+                let mut command = command.clone();
+                command.prepared_version.take_if(|_| !request.has_version_3_rules());
                 let change = command.derive_operation(snapshot, &self.badges)?.into();
                 return self.execute_change(request, &ChangeCommand::new(&change));
             }
@@ -113,7 +115,10 @@ impl State {
             Command::RunScheduled(run) => return self.run_schedule(request, run),
             Command::Restore(restore) => return self.restore_backup(request, restore),
             Command::RecordAlerts(AlertRecords { records }) => {
-                let events = records.iter().flat_map(|record| self.alerts.merge_record(record));
+                let events = records.iter().flat_map(|record| {
+                    let is_correction = record.is_correction && request.has_version_3_rules();
+                    self.alerts.merge_record(&AlertRecord { is_correction, ..record.clone() })
+                });
                 for AlertEvent { actor, time_ms, summary } in events {
                     let request = Request { actor, time_ms, ..Request::default() };
                     self.administration_log.append_record(&request, summary);

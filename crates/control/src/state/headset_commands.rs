@@ -58,7 +58,7 @@ pub struct HeadsetCommand {
     /// The request conflicts if its headset's user or device has changed after this version. A rename
     /// changes the scope of its key, so the key alone does not stop a late copy. From rules version 3.
     #[prost(uint64, optional, tag = 5)]
-    prepared_version: Option<u64>,
+    pub(super) prepared_version: Option<u64>,
     #[prost(oneof = "LoggedAction", tags = "10, 11, 12, 13, 14")]
     action: Option<LoggedAction>,
 }

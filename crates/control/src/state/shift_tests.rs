@@ -246,3 +246,37 @@ fn a_sign_in_or_a_call_is_no_conflict_for_an_operator() {
     port.send_action("unit 1", HeadsetAction::SignOut).unwrap();
     assert_eq!(port.apply_command(mute).unwrap_err().kind(), RejectionKind::Conflict);
 }
+
+/// A node of the previous release ignores the fields that it lacks, and must reach the same state.
+#[test]
+fn a_prepared_request_of_rules_version_2_applies_like_an_unprepared_one() {
+    let snapshots = [false, true].map(|is_prepared| {
+        let mut port = Port::new();
+        let stale = port.create_request("Anna", HeadsetAction::StartCall { callee: "Bo".into() });
+        port.send_action("Anna", HeadsetAction::StartCall { callee: "Bo".into() }).unwrap();
+        let crossed = port.create_request("Bo", HeadsetAction::StartCall { callee: "Anna".into() });
+        for request in [crossed, stale] {
+            let request =
+                request.build_checked_request(&port.state, &Evidence::default(), is_prepared);
+            let _ = port.apply_request(Request { rules_version: 2, ..request.unwrap() });
+        }
+        port.state.snapshot
+    });
+    assert!(snapshots[0] == snapshots[1]);
+}
+
+#[test]
+fn only_rules_version_3_corrects_the_time_of_an_emergency() {
+    for (rules_version, expected_ms) in [(2, 9000), (3, 1000)] {
+        let mut port = Port::new();
+        for (raised_at_ms, is_correction) in [(9000, false), (1000, true)] {
+            let records = vec![AlertRecord { raised_at_ms, is_correction, ..Default::default() }];
+            let command = Command::RecordAlerts(AlertRecords { records });
+            let request = Request::new(format!("alert {raised_at_ms}"), command);
+            port.apply_request(Request { rules_version, ..request }).unwrap();
+        }
+        assert!(
+            port.state.alerts.iter_records().map(|record| record.raised_at_ms).eq([expected_ms])
+        );
+    }
+}

@@ -238,6 +238,8 @@ impl Recorder {
     ) {
         if let Some(sent_at) = request.echoed_micros.map(LocalTime::from_micros) {
             self.confirm_time(sent_at, now, request.time_ms);
+        } else if !request.is_unconfirmed {
+            self.time.record_legacy_sample(now, request.time_ms);
         }
         if let Some(topology) = request.topology.and_then(|bytes| Topology::decode(&bytes).ok()) {
             self.adopt_topology(now, topology.into());
@@ -317,5 +319,34 @@ impl Timed for Recorder {
 
     fn poll_timeout(&self) -> Option<LocalTime> {
         Some(self.next_write_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: LocalTime = LocalTime::MIN_START;
+
+    /// Returns the time of a recorder whose host clock is at 1000 ms, and whether it is confirmed.
+    fn compute_time(requests: &[&StatusRequest]) -> (i64, bool) {
+        let mut recorder = Recorder::new(NodeId(1), Arc::default(), NOW, 1000);
+        for &request in requests {
+            for _ in 0..20 {
+                recorder.answer_status_request(NOW, ConnectionId(1), request.clone());
+            }
+        }
+        (recorder.time.get_time_ms(NOW), recorder.time.is_confirmed())
+    }
+
+    #[test]
+    fn control_nodes_of_an_earlier_release_set_only_an_unconfirmed_time() {
+        let legacy = StatusRequest { time_ms: 91_000, ..StatusRequest::default() };
+        assert_eq!(compute_time(&[&legacy]), (91_000, false));
+        let unconfirmed = StatusRequest { is_unconfirmed: true, ..legacy.clone() };
+        assert_eq!(compute_time(&[&unconfirmed]), (1000, false));
+        let echoed_micros = Some(NOW.as_micros());
+        let confirmed = StatusRequest { time_ms: 5000, echoed_micros, ..StatusRequest::default() };
+        assert_eq!(compute_time(&[&legacy, &confirmed, &legacy]), (5000, true));
     }
 }

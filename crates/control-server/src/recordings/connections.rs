@@ -92,9 +92,9 @@ impl RecorderConnections {
                         .as_micros()
                 });
                 let time_ms = clock.get_time().as_millisecond();
-                let message =
-                    ToRecorder::StatusRequest(StatusRequest { time_ms, topology, echoed_micros })
-                        .into_bytes();
+                let is_unconfirmed = echoed_micros.is_none();
+                let request = StatusRequest { time_ms, topology, echoed_micros, is_unconfirmed };
+                let message = ToRecorder::StatusRequest(request).into_bytes();
                 self.commands.push_back(TransportCommand::Send { connection, message });
             }
         }

@@ -107,6 +107,9 @@ pub struct StatusRequest {
     /// recorder knows the round trip. `None` unless a majority of control nodes confirms `time_ms`.
     #[prost(uint64, optional, tag = 3)]
     pub echoed_micros: Option<u64>,
+    /// Set if `echoed_micros` is `None`. Earlier releases send neither field.
+    #[prost(bool, tag = 4)]
+    pub is_unconfirmed: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -6,7 +6,7 @@ use jiff::tz::Offset;
 use quayvox_api::types::ListenerReceipt;
 use quayvox_evidence::{
     Burst, Interval, PlayedCount, find_link_outages, find_presence_holes, find_site_holes,
-    intersect_intervals,
+    intersect_intervals, merge_intervals,
 };
 use quayvox_protocol::recording::{Evidence, Source};
 use quayvox_routing::{ChannelId, Lineage, Role, Route, Topology, UserId, Version};
@@ -68,16 +68,19 @@ pub struct Narrator {
 }
 
 impl Narrator {
-    pub fn new(
+    /// `topologies` has each topology from `interval.start` on, with the interval in which it held.
+    pub fn new<'a>(
         evidence: &Evidence,
-        topology: &Topology,
+        topologies: impl IntoIterator<Item = (&'a Topology, Interval)>,
         interval: &Interval,
         utc_offset: Offset,
     ) -> Self {
         let newest_ms = evidence.coverage.iter().map(|coverage| coverage.until_ms).max();
-        let sites = collect_site_relays(topology).into_iter().map(|(_, relays)| relays);
         let presence_holes =
-            find_presence_holes(&evidence.coverage, sites, &(interval.start..i64::MAX));
+            merge_intervals(topologies.into_iter().flat_map(|(topology, held)| {
+                let sites = collect_site_relays(topology).into_iter().map(|(_, relays)| relays);
+                find_presence_holes(&evidence.coverage, sites, &held)
+            }));
         // An outage that lasts as long as the records has no known end.
         let end_ms =
             newest_ms.map_or(interval.end, |time_ms| interval.end.min(time_ms - ARRIVAL_SPREAD_MS));

@@ -9,7 +9,8 @@ use quayvox_evidence::{
 };
 use quayvox_protocol::recording::Coverage;
 use quayvox_routing::{
-    Channel, ChannelId, EntityKind, Lineage, NameResolver, NodeId, Revision, Snapshot, UserId,
+    Channel, ChannelId, EntityKind, Lineage, NameResolver, NodeId, Revision, Snapshot, Topology,
+    UserId,
 };
 
 use crate::state::NodeState;
@@ -72,6 +73,16 @@ pub fn find_dated_revision(state: &NodeState, time_ms: i64) -> Option<Revision> 
 pub fn has_undated_end(state: &NodeState, revision: Revision) -> bool {
     let next = iter_transitions(state, revision).next();
     next.map_or(state.snapshot.revision != revision, |next| !next.follows_revision(revision))
+}
+
+/// Maps the lineage of each restore to the oldest lineage whose channel ids it keeps.
+fn collect_lineage_origins(state: &NodeState) -> BTreeMap<Lineage, Lineage> {
+    let mut origins = BTreeMap::new();
+    for (revision, _) in state.iter_restores() {
+        let replaced = state.snapshot.recovery.replaced_revisions[&revision].lineage;
+        origins.insert(revision.lineage, origins.get(&replaced).copied().unwrap_or(replaced));
+    }
+    origins
 }
 
 /// An interval in which the channel, its patch and the topology did not change.
@@ -144,9 +155,11 @@ impl RouteHistory {
         let rebuild = |revision| state.snapshot_cache.rebuild_snapshot(state, revision);
         let mut snapshot = first_revision.and_then(rebuild).unwrap_or(state.snapshot.clone());
 
+        let origins = collect_lineage_origins(state);
+        let get_origin = |lineage| origins.get(&lineage).copied().unwrap_or(lineage);
         let mut find_channel = |snapshot: &Snapshot| {
-            let lineage = snapshot.revision.lineage;
-            let id = followed.filter(|(followed, _)| *followed == lineage).map(|(_, id)| id);
+            let lineage = get_origin(snapshot.revision.lineage);
+            let id = followed.filter(|(other, _)| get_origin(*other) == lineage).map(|(_, id)| id);
             let channel = snapshot.find_channel(name).or_else(|| snapshot.channels.get(&id?))?;
             followed = Some((lineage, channel.id));
             Some(channel.clone())
@@ -267,6 +280,20 @@ impl RouteHistory {
     pub fn find_epoch(&self, time_ms: i64) -> &Epoch {
         let count = self.epochs.partition_point(|epoch| epoch.interval.start <= time_ms);
         &self.epochs[count.saturating_sub(1)]
+    }
+
+    /// Yields each topology with the interval in which it held. The last interval has no end.
+    pub fn iter_topologies(&self) -> impl Iterator<Item = (&Topology, Interval)> {
+        let mut groups = (self.epochs)
+            .chunk_by(|left, right| {
+                left.snapshot.topology.revision == right.snapshot.topology.revision
+            })
+            .peekable();
+        std::iter::from_fn(move || {
+            let first = &groups.next()?[0];
+            let end_ms = groups.peek().map_or(i64::MAX, |next| next[0].interval.start);
+            Some((&*first.snapshot.topology, first.interval.start..end_ms))
+        })
     }
 
     pub fn iter_channels(&self) -> impl Iterator<Item = &Arc<Channel>> {

@@ -4,7 +4,7 @@ use quayvox_api::types::TimelineEventKind;
 use quayvox_control::{ChangeCommand, Command, Request};
 use quayvox_protocol::recording::*;
 use quayvox_routing::operation::AddNode;
-use quayvox_routing::{Change, Operation, Revision};
+use quayvox_routing::{Change, Operation, Revision, Role};
 use serde_json::{Value, json};
 
 use super::Answers;
@@ -91,4 +91,56 @@ fn speech_that_a_relay_stored_under_earlier_routes_is_exported() {
     let operation = json!({"op": "update_channel", "channel": "Crane", "recorded": false});
     let hole = "The channel was recorded only where relays still had earlier routes.";
     assert_eq!(export_while_cut_off(true, operation), (true, hole.into()));
+}
+
+#[test]
+fn a_removed_relay_hides_no_later_link_outage() {
+    let mut state = NodeState::default();
+    let mut operations = Vec::new();
+    for (site, address) in [("North", "192.0.2.1:7400"), ("South", "192.0.2.2:7400")] {
+        operations.push(Operation::add_site(site));
+        let (name, site, address) = (site.to_lowercase(), site.into(), address.into());
+        operations.push(AddNode { name, site, address, ..AddNode::default() }.into());
+    }
+    let control = AddNode {
+        name: "control".into(),
+        role: Role::Control.into(),
+        site: "North".into(),
+        address: "192.0.2.3:7400".into(),
+        api_address: Some("192.0.2.3:7401".into()),
+    };
+    operations.push(control.into());
+    state.replicated.snapshot =
+        state.snapshot.apply_change(&Change { operations }).unwrap().snapshot;
+    apply_operations(
+        &mut state,
+        1000,
+        json!([
+            {"op": "add_channel", "name": "Crane", "recorded": true},
+            {"op": "add_user", "name": "Bo"},
+            {"op": "join", "user": "Bo", "channel": "Crane"},
+        ]),
+    );
+    apply_operations(&mut state, 3000, json!([{"op": "remove_node", "node": "south"}]));
+    let user = state.snapshot.find_user("Bo").unwrap().id.0;
+    let presence = [(0, true), (5000, false), (8000, true)].map(|(since_ms, is_reachable)| {
+        PresenceRecord { user, since_ms, is_reachable, ..Default::default() }
+    });
+    let coverage = vec![Coverage {
+        relay: state.snapshot.topology.nodes.keys().next().unwrap().0,
+        until_ms: 20_000,
+        presence: presence.into(),
+        ..Coverage::default()
+    }];
+    let interval = 2000..10_000;
+    let history = RouteHistory::from_audit_log(&state, "Crane", &interval);
+    let evidence = Evidence { coverage, ..Evidence::default() };
+    let (answers, utc_offset) = (Answers { evidence, ..Answers::default() }, jiff::tz::Offset::UTC);
+    let incident = Incident { state: state.into(), history, answers, interval, utc_offset };
+    let events = incident.build_timeline(&[], false).events.into_iter();
+    let outages = events.filter(|event| event.kind == TimelineEventKind::LinkDown);
+    assert_eq!(
+        Vec::from_iter(outages.map(|outage| outage.text)),
+        ["The headset's link was down from 00:00:05 to 00:00:08."]
+    );
 }

@@ -142,9 +142,9 @@ impl Incident {
 
     /// `bursts` is the result of [`Self::collect_bursts`].
     pub fn build_timeline(&self, bursts: &[Burst], has_only_holes: bool) -> Timeline {
-        let topology = &self.history.find_epoch(self.interval.start).snapshot.topology;
+        let topologies = self.history.iter_topologies();
         let narrator =
-            Narrator::new(&self.answers.evidence, topology, &self.interval, self.utc_offset);
+            Narrator::new(&self.answers.evidence, topologies, &self.interval, self.utc_offset);
         let mut warnings = self.answers.warnings.clone();
         let mut events = self.describe_missing_intervals(&narrator, &mut warnings);
         events

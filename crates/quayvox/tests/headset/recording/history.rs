@@ -101,3 +101,17 @@ fn a_channel_is_followed_to_before_it_got_a_name_that_it_no_longer_has() {
     run_ctl(&cluster, "channel update crane --name yard");
     assert_exported_tone(&cluster, "crane", &interval);
 }
+
+#[test]
+fn a_channel_is_followed_through_a_restore_that_reverts_its_name() {
+    let (cluster, [anna]) = start_recorded_crew(1, ["anna"]);
+    let backup = cluster.get_path("backup");
+    run_ctl(&cluster, &format!("backup --output {}", backup.display()));
+    run_ctl(&cluster, "channel update crew --name quay");
+    let interval = record_tone(&cluster, "quay", &anna);
+    for _ in 0..2 {
+        run_ctl(&cluster, &format!("restore {} --confirm", backup.display()));
+        assert_exported_tone(&cluster, "crew", &(interval.start..get_unix_ms()));
+        assert_exported_tone(&cluster, "crew", &interval);
+    }
+}

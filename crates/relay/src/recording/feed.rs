@@ -14,6 +14,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
 use quayvox_routing::{HeadsetId, NodeId, Revision, Snapshot, UserId, UserKind};
 
+use super::burst_offsets::BurstOffsets;
 use super::feed_clock::FeedClock;
 use super::presence_log::{PresenceLog, SessionPresence};
 use super::recorder_link::RecorderLink;
@@ -52,6 +53,7 @@ pub(crate) struct RecorderFeed {
     incarnation: u64,
     links: BTreeMap<NodeId, RecorderLink>,
     clock: FeedClock,
+    burst_offsets: BurstOffsets,
     presence: PresenceLog,
     senders: BTreeMap<ConnectionId, ReceiptSender>,
     /// The contents of the next batch.
@@ -273,6 +275,9 @@ impl RecorderFeed {
             let unsent = self.backlog.range_mut(unsent_index..);
             for batch in unsent.take_while(|batch| batch.start_offset < window_end) {
                 link.sent_number = batch.number;
+                if batch.clock_offset.is_none() {
+                    self.burst_offsets.adjust_runs(&mut batch.evidence, clock_offset);
+                }
                 let message = ToRecorder::Batch(Batch {
                     number: batch.number,
                     clock_offset_ms: batch.clock_offset.get_or_insert(clock_offset).0,
@@ -286,5 +291,45 @@ impl RecorderFeed {
                 });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends each frame in its own batch, with the given offset. Returns the times that are stored.
+    fn collect_stored_times(frames: &[(Span, i64)]) -> Vec<i64> {
+        let now = LocalTime::MIN_START;
+        let mut feed = RecorderFeed::new(NodeId(0), 1, now);
+        feed.links.entry(NodeId(1)).or_default().connection = Some(ConnectionId(1));
+        Vec::from_iter(frames.iter().map(|&(span, offset_ms)| {
+            feed.runs.push_frame(span, &[1]);
+            feed.seal_batch(now, Revision::default(), std::iter::empty());
+            feed.clock.offset = Some(ClockOffset(offset_ms));
+            feed.send_batches();
+            let Some(TransportCommand::Send { message, .. }) = feed.poll_transport() else {
+                panic!("expected a message");
+            };
+            let Ok(ToRecorder::Batch(batch)) = ToRecorder::decode(&message[..]) else {
+                panic!("expected a batch");
+            };
+            Evidence::decode(batch.evidence).unwrap().runs[0].span.time_ms + batch.clock_offset_ms
+        }))
+    }
+
+    #[test]
+    fn a_small_clock_step_applies_from_the_next_burst() {
+        let time_ms = ClockOffset::default().convert_time(LocalTime::MIN_START);
+        let first = Span { frame_count: 1, time_ms, ..Span::default() };
+        let frames = [
+            (first, 0),
+            (first.get_frame(1), 800),
+            (first.get_frame(300), 800),
+            (Span { burst_index: 1, ..first.get_frame(400) }, 800),
+            (Span { burst_index: 2, ..first.get_frame(401) }, 90_000),
+        ];
+        let expected = [0, 20, 6000, 8800, 98_020].map(|elapsed_ms| time_ms + elapsed_ms);
+        assert_eq!(collect_stored_times(&frames), expected);
     }
 }

@@ -10,7 +10,7 @@ use quayvox_routing::NodeId;
 /// A smaller difference would only move frames in time.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
 /// Two hosts' clocks agree if they differ by at most this.
-const MAX_SKEW_MS: u64 = 2000;
+pub(super) const MAX_SKEW_MS: u64 = 2000;
 /// Another recorder replaces a source that has been silent for this long.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -53,14 +53,18 @@ def test_end_of_a_patch_is_given_with_the_missed_burst(console, cluster, crew, o
 
 
 def test_each_offline_user_is_named(console, crew):
+    # The form has whole seconds. The users exist at the start of the next one.
+    unix_s = int(time.time()) + 1
+    wait_until(lambda: time.time() >= unix_s)
+    form = explain_route(console, crew.talker, crew.listener, unix_s)
+
     def fetch_reasons() -> str:
         with console.page.expect_response("**/v1/explain*") as response:
-            explain_route(console, crew.talker, crew.listener, time.time() - 3)
+            form.get_by_role("button", name="Explain", exact=True).click()
         return response.value.text()
 
-    # The users must exist at that time, and its records must have arrived from every relay.
+    # The records of `unix_s` must arrive from every relay.
     wait_until(lambda: "was offline" in fetch_reasons())
-    form = console.find_region("Who hears whom")
     for user in [crew.talker, crew.listener]:
         expect(form).to_contain_text(f"{user}'s headset was offline")
 

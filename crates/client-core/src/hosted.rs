@@ -210,9 +210,7 @@ impl HostedClient {
     pub fn execute_command(&mut self, command: Command) -> Result<()> {
         ensure!(self.phase == Phase::Running, "no command is accepted after quit");
         if command == Command::Quit || command.locks_device(&self.core.stack.engine) {
-            while let Some(queued) = self.commands.pop_command() {
-                self.apply_queued_command(queued);
-            }
+            self.flush_commands();
         }
         let is_audio_pending =
             self.input.latency > MAX_IMMEDIATE_LATENCY || self.commands.get_last().is_some();
@@ -226,6 +224,13 @@ impl HostedClient {
         let result = Controls::validate_command(&command, &self.core.stack.engine);
         self.commands.push_command(self.now, self.get_input_mark(), (self.now, command));
         result
+    }
+
+    /// Applies the queued commands without waiting for their audio.
+    pub fn flush_commands(&mut self) {
+        while let Some(queued) = self.commands.pop_command() {
+            self.apply_queued_command(queued);
+        }
     }
 
     fn get_input_mark(&self) -> InputMark {

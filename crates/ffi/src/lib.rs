@@ -97,6 +97,7 @@ pub unsafe extern "C" fn quayvox_open_headset(
 pub extern "C" fn quayvox_close_headset(headset: Option<Box<Handle>>) {
     guard_call(|| {
         if let Some(mut headset) = headset {
+            headset.flush_commands();
             headset.core.flush_writes(headset.now);
         }
         Ok(0)

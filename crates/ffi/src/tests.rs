@@ -142,3 +142,20 @@ fn a_talk_command_waits_for_the_input_latency_and_an_unusable_latency_is_a_fault
         assert_eq!(get_status(&mut headset)["is_microphone_lost"], latency_us == 400_000);
     }
 }
+
+#[test]
+fn closing_applies_the_commands_that_wait_for_audio() {
+    let directory = tempfile::tempdir().unwrap();
+    let states = [0, 120_000].map(|latency_us| {
+        let mut headset = open_headset(&directory);
+        headset.execute_command("call bob".parse().unwrap()).unwrap();
+        headset.set_latencies(latency_us, 0).unwrap();
+        headset.execute_command("hang-up".parse().unwrap()).unwrap();
+        quayvox_close_headset(Some(headset));
+        let path = directory.path().join("alice.json.state");
+        let state = std::fs::read(&path).unwrap();
+        std::fs::remove_file(path).unwrap();
+        state
+    });
+    assert_eq!(states[0], states[1]);
+}

@@ -186,6 +186,10 @@ impl Headset {
             return Err(RequestError::SignedOut);
         }
         self.divert_talk(Some(Diversion::Pending));
+        // A declined call must end first, or the request would answer it.
+        if let Some(channel) = self.find_left_call() {
+            self.leave_call(now, channel);
+        }
         // The control group answers a ringing call if `user` is its caller, and otherwise replaces it.
         if !self.is_ringing() {
             self.end_call(now);
@@ -284,6 +288,7 @@ impl Headset {
             self.end_activities(now);
         }
         self.lock.record_sign_in_request();
+        self.requests.set_unlocking_badge(now, holder.map(|_| &*badge));
         self.submit_request(now, RequestAction::SignIn(badge));
         Ok(())
     }
@@ -292,6 +297,7 @@ impl Headset {
     pub fn sign_out(&mut self, now: LocalTime) -> Result<(), RequestError> {
         self.require_pooled()?;
         self.lock.record_sign_out();
+        self.requests.set_unlocking_badge(now, None);
         self.requests.cancel_unsent(RequestKind::SignIn);
         self.end_activities(now);
         if !self.requests.has_request(RequestKind::SignOut) {

@@ -167,7 +167,9 @@ impl DeviceLock {
         }
         let previous_serial = self.record.badge_serial.replace(view.user.badge_serial);
         if version.0 == self.record.applied_version {
-            if previous_serial.is_some_and(|serial| serial != view.user.badge_serial)
+            // A record of an earlier release has no serial.
+            let may_have_changed = view.user.badge_serial > 1 && view.user.changed_at > version;
+            if previous_serial.map_or(may_have_changed, |serial| serial != view.user.badge_serial)
                 && version.0 == self.record.accepted_version
             {
                 self.invalidate_accepted_badge();
@@ -193,4 +195,24 @@ impl DeviceLock {
         }
         true
     }
+}
+
+#[test]
+fn a_record_without_a_serial_keeps_its_badge_only_if_that_cannot_have_changed() {
+    use quayvox_routing::{Operation, Snapshot};
+    let change = Operation::add_user("anna").into();
+    let snapshot = Snapshot::default().apply_change(&change).unwrap().snapshot;
+    let results = [(1, 9), (2, 5), (2, 9)].map(|(badge_serial, changed_at)| {
+        let mut view = snapshot.build_view(UserId(1)).unwrap();
+        let user = std::sync::Arc::make_mut(&mut view.user);
+        (user.badge_serial, user.changed_at) = (badge_serial, Version(changed_at));
+        user.holding_changed_at = Version(5);
+        let record = LockRecord { applied_version: 5, ..LockRecord::default() };
+        let mut lock = DeviceLock::new(UserId(2), &record);
+        let result = RequestResult::Accepted(Version(5));
+        lock.record_result(&RequestAction::SignIn("temp".into()), &result, false);
+        lock.apply_view(&view, false);
+        lock.is_accepted_badge("temp")
+    });
+    assert_eq!(results, [true, true, false]);
 }

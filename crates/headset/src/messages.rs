@@ -130,6 +130,8 @@ impl Headset {
                 if let Some(version) = self.requests.take_late_call(&reply) {
                     self.call.abandoned_at = Some(version);
                     self.update_routes(now);
+                } else if let Some(version) = self.requests.take_late_sign_out(&reply) {
+                    self.handle_late_sign_out(now, version);
                 } else if let Some((action, result)) = self.requests.handle_reply(now, reply) {
                     self.finish_request(now, action, result);
                 }

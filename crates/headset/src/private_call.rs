@@ -65,7 +65,13 @@ impl PrivateCall {
     pub fn take_abandoned_call(&mut self, view: &View) -> Option<ChannelId> {
         let version = self.abandoned_at.take_if(|version| *version <= view.revision.version)?;
         let slice = view.call.as_ref()?;
-        (slice.speakers.values().any(|speaker| speaker.speak_since == version)).then_some(slice.id)
+        // A request to call the user's own caller answers the earlier call.
+        let is_answered = slice.changed_at >= version
+            && slice.call.is_some_and(|call| call.is_answered && call.callee == view.user.id);
+        let mut start_versions = slice.speakers.values().map(|speaker| speaker.speak_since);
+        start_versions
+            .any(|start| start == version || is_answered && start < version)
+            .then_some(slice.id)
     }
 
     pub fn restart_idle_timer(&mut self, now: LocalTime) {

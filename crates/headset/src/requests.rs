@@ -19,6 +19,8 @@ const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// The pause before a sign-out or hang-up that has only applied locally is requested again.
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(5);
+/// The longest time for which a sign-out delays a power-off.
+const POWER_OFF_TIMEOUT: Duration = Duration::from_secs(1);
 const NO_REPLY_REASON: &str = "no control node answered; existing routes keep carrying voice";
 
 pub(crate) enum RequestResult {
@@ -50,6 +52,16 @@ pub(crate) struct RequestQueue {
     reconcile_at: Option<LocalTime>,
     /// That of the latest call whose outcome is unknown.
     unconfirmed_call_nonce: Option<u64>,
+    unconfirmed_sign_out_nonce: Option<u64>,
+    /// The holder's badge and the time of its reading, while an earlier sign-out may still apply.
+    unlocking_badge: Option<(String, LocalTime)>,
+    power_off_deadline: Option<LocalTime>,
+}
+
+/// Takes `nonce` and returns its request's version, if `reply` accepts that request.
+fn take_accepted_version(nonce: &mut Option<u64>, reply: &RequestReply) -> Option<Version> {
+    nonce.take_if(|nonce| reply.outcome() == RequestOutcome::Accepted && *nonce == reply.nonce)?;
+    Some(Revision::from(reply.revision).version)
 }
 
 impl RequestQueue {
@@ -114,9 +126,37 @@ impl RequestQueue {
 
     /// Returns the version that started a call, if `reply` accepts it after its timeout.
     pub fn take_late_call(&mut self, reply: &RequestReply) -> Option<Version> {
-        let is_accepted = reply.outcome() == RequestOutcome::Accepted;
-        self.unconfirmed_call_nonce.take_if(|nonce| is_accepted && *nonce == reply.nonce)?;
-        Some(Revision::from(reply.revision).version)
+        take_accepted_version(&mut self.unconfirmed_call_nonce, reply)
+    }
+
+    /// Like `take_late_call`, for a sign-out.
+    pub fn take_late_sign_out(&mut self, reply: &RequestReply) -> Option<Version> {
+        take_accepted_version(&mut self.unconfirmed_sign_out_nonce, reply)
+    }
+
+    /// `badge` has unlocked the device with no reply. It is `None` when the device locks.
+    pub fn set_unlocking_badge(&mut self, now: LocalTime, badge: Option<&str>) {
+        let may_sign_out =
+            self.unconfirmed_sign_out_nonce.is_some() || self.has_request(RequestKind::SignOut);
+        self.unlocking_badge = badge.filter(|_| may_sign_out).map(|badge| (badge.into(), now));
+    }
+
+    /// Queues a sign-in with the unlocking badge, and returns whether there is one. The request keeps
+    /// the age of the reading, so that it overrides no later sign-in.
+    pub fn repeat_sign_in(&mut self, now: LocalTime, nonce: u64) -> bool {
+        let Some((badge, read_at)) = self.unlocking_badge.take() else { return false };
+        self.push_request(now, nonce, RequestAction::SignIn(badge));
+        self.queue.back_mut().into_iter().for_each(|pending| pending.created_at = read_at);
+        true
+    }
+
+    pub fn start_power_off(&mut self, now: LocalTime) {
+        self.power_off_deadline.get_or_insert(now + POWER_OFF_TIMEOUT);
+    }
+
+    pub fn is_power_off_complete(&self, now: LocalTime) -> bool {
+        !self.has_request(RequestKind::SignOut)
+            || self.power_off_deadline.is_none_or(|deadline| deadline <= now)
     }
 
     pub fn handle_reply(
@@ -149,6 +189,7 @@ impl RequestQueue {
     }
 
     pub fn take_expired(&mut self, now: LocalTime) -> Option<(RequestAction, RequestResult)> {
+        self.power_off_deadline.take_if(|deadline| *deadline <= now);
         let pending = self.queue.pop_front_if(|pending| pending.expires_at <= now)?;
         self.reconcile_at = Some(now + RECONCILIATION_INTERVAL);
         let reason = pending.last_reason.unwrap_or_else(|| NO_REPLY_REASON.into());
@@ -156,12 +197,15 @@ impl RequestQueue {
             return Some((pending.action, RequestResult::TimedOut(reason)));
         } else if pending.action.get_kind() == RequestKind::StartCall {
             self.unconfirmed_call_nonce = Some(pending.nonce);
+        } else if pending.action.get_kind() == RequestKind::SignOut {
+            self.unconfirmed_sign_out_nonce = Some(pending.nonce);
         }
         Some((pending.action, RequestResult::Unconfirmed(reason)))
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         let get_timeout = |pending: &PendingRequest| pending.send_at.min(pending.expires_at);
-        self.queue.front().map(get_timeout).or(self.reconcile_at)
+        let timeout = self.queue.front().map(get_timeout).or(self.reconcile_at);
+        timeout.into_iter().chain(self.power_off_deadline).min()
     }
 }

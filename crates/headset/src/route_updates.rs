@@ -9,7 +9,7 @@ use quayvox_protocol::access::{
 };
 use quayvox_protocol::datagram::StreamId;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, UserId, UserKind, View};
+use quayvox_routing::{ChannelId, UserId, UserKind, Version, View};
 use rand::RngExt;
 
 use crate::own_rights::decode_view;
@@ -79,7 +79,9 @@ impl Headset {
     fn apply_routes(&mut self, now: LocalTime, view: &Arc<View>, is_new_view: bool) {
         self.store_lock();
         self.update_alert_sender();
-        if let Some(channel) = self.call.take_abandoned_call(view) {
+        if let Some(channel) = self.call.take_abandoned_call(view)
+            && self.transmitter.get_diversion() != Some(Diversion::Channel(channel))
+        {
             self.leave_call(now, channel);
         }
         let (mut routes, wearer) = (view.clone(), self.lock.get_wearer(view));
@@ -221,13 +223,30 @@ impl Headset {
         self.requests.push_request(now, self.rng.random(), RequestAction::EndCall(channel.0));
     }
 
+    /// Returns the call that the user has left, unless the view shows that it has ended.
+    pub(crate) fn find_left_call(&self) -> Option<ChannelId> {
+        let channel = self.store.get_record().left_call.map(ChannelId);
+        channel.filter(|_| self.views.applied.as_ref().is_none_or(|view| view.user.call == channel))
+    }
+
+    /// Signs the holder in again, if the sign-out that applied as `version` preceded their badge.
+    pub(crate) fn handle_late_sign_out(&mut self, now: LocalTime, version: Version) {
+        if version >= self.lock.get_device_version()
+            && self.requests.repeat_sign_in(now, self.rng.random())
+        {
+            let result = RequestResult::Accepted(version);
+            self.lock.record_result(&RequestAction::SignOut(()), &result, true);
+            self.lock.record_sign_in_request();
+            self.update_routes(now);
+        }
+    }
+
     pub(crate) fn send_requests(&mut self, now: LocalTime) {
         let view = self.views.applied.as_deref();
         if self.requests.may_reconcile(now)
             && let Some(view) = view
         {
-            let left_call =
-                view.user.call.filter(|id| Some(id.0) == self.store.get_record().left_call);
+            let left_call = self.find_left_call();
             let sign_out = self.lock.needs_sign_out(view).then_some(RequestAction::SignOut(()));
             if let Some(action) = sign_out.or(left_call.map(|id| RequestAction::EndCall(id.0))) {
                 self.requests.push_request(now, self.rng.random(), action);

@@ -1,6 +1,6 @@
 //! The emergency alerts that a headset holds. It offers each to its relays until they end it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quayvox_protocol::access::{
@@ -69,6 +69,8 @@ pub(crate) struct Emergencies {
     next_press_at: LocalTime,
     /// Newest first.
     ended_ids: VecDeque<AlertId>,
+    /// Those of `ended_ids` whose voice deadline was lost to a restart or a new holder.
+    restorable_ids: BTreeSet<AlertId>,
     /// When the voice of each sender's acknowledged alerts ends.
     voice_deadlines: BTreeMap<UserId, LocalTime>,
     next_offer_at: Option<LocalTime>,
@@ -90,6 +92,7 @@ impl Emergencies {
             deferred_id: None,
             next_press_at: now,
             ended_ids: VecDeque::new(),
+            restorable_ids: BTreeSet::new(),
             voice_deadlines: BTreeMap::new(),
             next_offer_at: None,
             has_unstored_change: false,
@@ -114,6 +117,7 @@ impl Emergencies {
 
     pub fn restore_ended_ids(&mut self, ids: &[AlertId]) {
         self.ended_ids.extend(ids);
+        self.restorable_ids.extend(ids);
     }
 
     /// Yields the alerts for which the siren sounds.
@@ -145,6 +149,7 @@ impl Emergencies {
         let is_kept = |entry: &Entry| entry.is_stored(self.user);
         self.entries.retain(|_, entry| is_kept(entry));
         self.voice_deadlines.clear();
+        self.restorable_ids = self.ended_ids.iter().copied().collect();
         self.update_next_offer();
     }
 
@@ -161,6 +166,12 @@ impl Emergencies {
     /// Returns whether `alert` makes `carries_voice` true although it is acknowledged, as it does after
     /// a restart.
     pub fn restore_voice(&mut self, now: LocalTime, alert: &Alert) -> bool {
+        // A restarted relay reports an age that lacks its downtime.
+        if alert.is_open()
+            || self.ended_ids.contains(&alert.id) && !self.restorable_ids.remove(&alert.id)
+        {
+            return false;
+        }
         let sender = UserId(alert.id.user);
         let deadline = HeldAlert::new(now, alert.clone()).get_voice_deadline();
         let deadline = deadline.filter(|time| now < *time && !self.carries_voice(sender));
@@ -367,6 +378,21 @@ mod tests {
                 assert_eq!(results, [true, false, true, false]);
                 assert_eq!(table.iter_open().count(), 0);
             }
+        }
+    }
+
+    #[test]
+    fn a_copy_with_an_outdated_age_does_not_restore_expired_voice() {
+        for is_restarted in [false, true] {
+            let (mut table, alert) =
+                (Emergencies::new(get_time(0), USER, &[]), build_closed_alert(1));
+            if is_restarted {
+                table.restore_ended_ids(&[alert.id]);
+            }
+            assert!(table.restore_voice(get_time(0), &alert));
+            table.merge_alert(get_time(0), &alert);
+            assert!(table.expire_voice(get_time(65_000)));
+            assert!(!table.restore_voice(get_time(65_000), &alert));
         }
     }
 }

@@ -32,13 +32,14 @@ impl Headset {
     /// driving the engine until `is_power_off_complete`, which takes at most 1 s.
     pub fn start_power_off(&mut self, now: LocalTime) {
         self.supervision.start_power_off(now, self.is_talking());
+        self.requests.start_power_off(now);
         self.outputs.receipts.store_records(now, &mut self.store);
         self.connections.announce_change(now);
         self.update_member_alarms(now);
     }
 
     pub fn is_power_off_complete(&self, now: LocalTime) -> bool {
-        self.supervision.is_power_off_complete(now)
+        self.supervision.is_power_off_complete(now) && self.requests.is_power_off_complete(now)
     }
 
     /// Returns the name of a current or former member of a safety-critical channel.

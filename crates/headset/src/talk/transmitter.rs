@@ -45,6 +45,10 @@ pub(crate) struct Transmitter {
     pause_deadline: Option<LocalTime>,
     /// When a view last changed the route of the next burst. Earlier audio was not meant for it.
     route_changed_at: LocalTime,
+    /// Like `route_changed_at`, but ignores a new grant on the same channel.
+    channel_changed_at: LocalTime,
+    /// The route of the next burst before `route_changed_at`.
+    previous_route: Option<Route>,
     /// Reused for each block of the echo filter.
     filtered_samples: Vec<f32>,
     pub input_level: f32,
@@ -62,6 +66,8 @@ impl Transmitter {
             is_speech: false,
             pause_deadline: None,
             route_changed_at: LocalTime::default(),
+            channel_changed_at: LocalTime::default(),
+            previous_route: None,
             filtered_samples: Vec::new(),
             input_level: 0.0,
         }
@@ -194,6 +200,7 @@ impl Transmitter {
     /// Returns the next bursts to the selected channel. Earlier audio was meant for the call.
     pub fn abandon_call(&mut self, context: &mut TalkContext) {
         self.route_changed_at = context.input_at;
+        self.channel_changed_at = context.input_at;
         self.set_diversion(None, context);
     }
 
@@ -209,7 +216,7 @@ impl Transmitter {
         // The user's next words are for the other party, even if a burst is running.
         self.sender.flush_burst(context);
         if self.press.is_some() {
-            let _warned = self.start_button_burst(context);
+            let _warned = self.start_button_burst(None, context);
         }
     }
 
@@ -236,19 +243,29 @@ impl Transmitter {
         {
             return Ok(channel);
         }
-        if now < self.route_changed_at {
+        let pressed_route = self.previous_route.filter(|_| now < self.route_changed_at);
+        if now < self.channel_changed_at {
             return Err(TalkError::ChannelChanged);
         }
         let timeout = now + STUCK_BUTTON_TIMEOUT;
         let follows_emergency = now >= self.emergency_raised_at;
         self.press = Some(Press { timeout, is_warned: false, follows_emergency });
-        let result = self.start_button_burst(context);
+        let result = self.start_button_burst(pressed_route, context);
         self.update_emergency(now.max(context.input_at), context);
         result
     }
 
-    fn start_button_burst(&mut self, context: &mut TalkContext) -> Result<ChannelId, TalkError> {
-        let result = self.find_next_route(context);
+    /// Uses `pressed_route` while it is valid, so that the burst crosses no later patch.
+    fn start_button_burst(
+        &mut self,
+        pressed_route: Option<Route>,
+        context: &mut TalkContext,
+    ) -> Result<ChannelId, TalkError> {
+        let pressed_route = pressed_route
+            .filter(|route| context.routes.is_some_and(|view| view.is_route_valid(route)));
+        let result = self.find_next_route(context).map(|next| {
+            pressed_route.filter(|route| route.channel == next.channel).unwrap_or(next)
+        });
         self.press.take_if(|_| result.is_err_and(|error| error != TalkError::CallPending));
         if let (Ok(route), Some(view)) = (result, context.routes) {
             if self.is_talking() {
@@ -330,7 +347,7 @@ impl Transmitter {
             self.sender.start_burst(route, Trigger::Emergency, context);
         } else if self.press.is_some() {
             // A signaller who has kept the button down is still talking to the crane.
-            let _warned = self.start_button_burst(context);
+            let _warned = self.start_button_burst(None, context);
         }
     }
 
@@ -411,7 +428,8 @@ impl Transmitter {
     ) {
         let (Some(view), now) = (context.routes, context.input_at) else { return };
         let get_route = |view: &View| view.get_talk_route(self.selection.get_channel()?);
-        let is_next_changed = match previous.and_then(get_route).zip(get_route(view)) {
+        let next_routes = previous.and_then(get_route).zip(get_route(view));
+        let is_next_changed = match next_routes {
             Some((old, new)) => !view.is_route_valid(&old) || new.grant > old.grant,
             None => self.get_diversion() != Some(Diversion::Pending),
         };
@@ -426,6 +444,7 @@ impl Transmitter {
         }
         if is_next_changed {
             self.route_changed_at = now;
+            self.previous_route = next_routes.map(|(old, _)| old);
         }
         if is_revoked && !self.sender.renew_grant(view, context)
             || is_next_changed && !self.is_talking()
@@ -448,6 +467,13 @@ impl Transmitter {
             && view.get_channel(channel).is_none()
         {
             self.set_diversion(None, context);
+        }
+        if is_next_changed
+            && self
+                .previous_route
+                .is_none_or(|route| Some(route.channel) != self.selection.get_channel())
+        {
+            self.channel_changed_at = now;
         }
         self.update_emergency(now, context);
     }

@@ -235,3 +235,40 @@ fn a_call_that_is_hung_up_ends_although_the_next_one_is_rejected() {
     testbed.advance_millis(1000);
     assert_eq!(count_calls(&testbed), 0);
 }
+
+#[test]
+fn a_call_back_replaces_a_call_that_was_declined_without_a_majority() {
+    let mut testbed = start_testbed();
+    testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+    testbed.advance_millis(500);
+    testbed.is_control_up = false;
+    testbed.advance_millis(5000);
+    testbed.clients[CALLEE].engine.hang_up(testbed.now);
+    testbed.advance_millis(3100);
+    testbed.is_control_up = true;
+    testbed.advance_millis(4000);
+    assert_eq!(count_calls(&testbed), 1);
+    testbed.clients[CALLEE].engine.call_user(testbed.now, "user-0").unwrap();
+    testbed.advance_millis(2000);
+    assert_eq!(testbed.find_listeners(CALLEE), [CALLER]);
+}
+
+#[test]
+fn an_unconfirmed_call_back_is_ended_unless_the_user_has_answered() {
+    let call_counts = [false, true].map(|is_answered| {
+        let mut testbed = start_testbed();
+        testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+        testbed.advance_millis(500);
+        testbed.clients[CALLEE].engine.call_user(testbed.now, "user-0").unwrap();
+        testbed.advance_until_commit();
+        testbed.clients[CALLEE].receives_messages = false;
+        testbed.advance_millis(3500);
+        if is_answered {
+            testbed.clients[CALLEE].engine.answer_call(testbed.now).unwrap();
+        }
+        testbed.clients[CALLEE].receives_messages = true;
+        testbed.advance_millis(1000);
+        count_calls(&testbed)
+    });
+    assert_eq!(call_counts, [0, 1]);
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayvox_headset::{Event, TalkMode};
+use quayvox_routing::operation::{AddPatch, RemovePatch};
 use quayvox_routing::{Operation, Verdict};
 
 use crate::testbed::*;
@@ -163,5 +164,75 @@ fn a_paused_relay_wakes_after_its_talker_was_muted() {
         testbed.lagging_relay = testbed.paused_relay.take();
         testbed.advance_millis(500);
         assert_eq!(collect_routes_since_view(&testbed), []);
+    }
+}
+
+#[test]
+fn a_press_that_precedes_a_patch_or_its_removal_reaches_only_its_own_channel() {
+    let mut testbed = Testbed::start(3);
+    testbed.apply_change([Operation::move_user("user-2", "crew", "crane")]);
+    let operations: [Operation; 2] = [
+        AddPatch { channels: vec!["crew".into(), "crane".into()] }.into(),
+        RemovePatch { channel: "crew".into() }.into(),
+    ];
+    for operation in operations {
+        let pressed_at = testbed.now;
+        testbed.apply_change([operation]);
+        assert_eq!(testbed.clients[TALKER].engine.press_talk(pressed_at), Ok(CREW));
+        assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+    }
+}
+
+/// Returns the index of a pooled device that Anna holds.
+fn add_held_device(testbed: &mut Testbed) -> usize {
+    testbed.add_badge_user("anna", "crew");
+    let index = testbed.add_pooled_device("unit");
+    testbed.clients[index].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+    testbed.advance_millis(6000);
+    index
+}
+
+#[test]
+fn a_power_off_waits_at_most_a_second_for_a_sign_out() {
+    for is_control_up in [true, false] {
+        let mut testbed = Testbed::start(1);
+        let index = add_held_device(&mut testbed);
+        testbed.is_control_up = is_control_up;
+        let started_at = testbed.now;
+        testbed.clients[index].engine.sign_out(started_at).unwrap();
+        testbed.clients[index].engine.start_power_off(started_at);
+        while !testbed.clients[index].engine.is_power_off_complete(testbed.now) {
+            testbed.advance_millis(1);
+            assert!(testbed.now - started_at <= Duration::from_secs(1));
+        }
+        let holder = testbed.control.get_state().snapshot.find_user("unit").unwrap().holder;
+        assert_eq!(holder.is_none(), is_control_up);
+    }
+}
+
+#[test]
+fn a_sign_out_that_is_delayed_at_any_step_does_not_override_a_later_badge() {
+    for outage_start_ms in (0..24).step_by(2) {
+        for (badge_delay_ms, signs_out_again) in [(500, false), (3200, false), (500, true)] {
+            let mut testbed = Testbed::start(1);
+            let index = add_held_device(&mut testbed);
+            testbed.clients[index].engine.sign_out(testbed.now).unwrap();
+            testbed.advance_millis(outage_start_ms);
+            testbed.clients[index].uplink = LinkState::Down;
+            testbed.advance_millis(badge_delay_ms);
+            testbed.clients[index].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+            if signs_out_again {
+                testbed.clients[index].engine.sign_out(testbed.now).unwrap();
+            }
+            let is_signed_out = testbed.clients[index].engine.is_signed_out();
+            testbed.advance_millis(3200);
+            testbed.clients[index].uplink = LinkState::Up;
+            testbed.advance_millis(3000);
+            assert_eq!(
+                testbed.clients[index].engine.is_signed_out(),
+                is_signed_out,
+                "outage at {outage_start_ms} ms, badge after {badge_delay_ms} ms"
+            );
+        }
     }
 }

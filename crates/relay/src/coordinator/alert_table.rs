@@ -63,6 +63,7 @@ pub(super) struct AlertTable {
     /// The alerts that may have a pending offer, or a recipient who lacks them.
     pending_ids: BTreeSet<AlertId>,
     evaluated_revision: Option<Revision>,
+    maintained_at: LocalTime,
     has_unwritten_change: bool,
     are_audiences_stale: bool,
 }
@@ -219,7 +220,13 @@ impl AlertTable {
         self.are_audiences_stale = true;
         let has_new_audience =
             std::mem::replace(&mut self.evaluated_revision, revision) != revision;
+        let previous_time = std::mem::replace(&mut self.maintained_at, now);
         self.entries.retain(|id, entry| {
+            // The stored age must show a restart that the voice has ended.
+            self.has_unwritten_change |= entry
+                .alert
+                .get_voice_deadline()
+                .is_some_and(|time| previous_time < time && time <= now);
             let is_closed = entry.alert.get_progress() == AlertProgress::Closed;
             if !is_closed && entry.offer_timer.take_due(now) {
                 entry.pending_offer = entry.pending_offer.max(Some(OfferCause::Repeated));
@@ -255,7 +262,8 @@ impl AlertTable {
     /// Returns the value for `ALERTS_KEY`, if it has changed.
     pub fn poll_write(&mut self) -> Option<Vec<u8>> {
         std::mem::take(&mut self.has_unwritten_change).then(|| {
-            let now = self.entries.values().map(|entry| entry.changed_at).max().unwrap_or_default();
+            let change_times = self.entries.values().map(|entry| entry.changed_at);
+            let now = change_times.fold(self.maintained_at, Ord::max);
             let archive = self.archive.clone().into();
             StoredAlerts { alerts: self.iter_alerts(now).collect(), archive }.encode_to_vec()
         })
@@ -297,4 +305,21 @@ impl AlertTable {
         }
         Some(output)
     }
+}
+
+#[test]
+fn a_restart_restores_only_voice_that_has_not_expired() {
+    let audience_counts = [30, 65].map(|elapsed_s| {
+        let (mut table, start_time) = (AlertTable::default(), LocalTime::MIN_START);
+        let alert = Alert::default().into_acknowledged("dora");
+        table.merge_alert(start_time, alert, OfferCause::Forwarded);
+        let stored = table.poll_write();
+        table.run_maintenance(start_time + Duration::from_secs(elapsed_s), None);
+        let stored = table.poll_write().or(stored).unwrap();
+        let entries = Entries::from_iter([(ALERTS_KEY.into(), stored.into())]);
+        let mut table = AlertTable::load(start_time, &entries);
+        table.run_maintenance(start_time, None);
+        table.poll_audiences(start_time).unwrap().len()
+    });
+    assert_eq!(audience_counts, [1, 0]);
 }

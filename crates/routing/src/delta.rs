@@ -53,6 +53,10 @@ impl Delta {
         hash.extend_with(&self.change)
     }
 
+    pub fn get_recovery(&self) -> Option<&RecoveryUpdate> {
+        self.recovery.as_ref()
+    }
+
     pub fn decode_change(&self) -> Result<Change, DecodeError> {
         Change::decode(&self.change)
     }

@@ -239,11 +239,14 @@ impl State {
                     .extend(ids.filter(|id| !self.snapshot.topology.nodes.contains_key(id)));
             }
         }
-        let badges = self.badges.apply_change(
+        let mut badges = self.badges.apply_change(
             &applied,
             command.badges.as_deref(),
             request.has_version_3_rules(),
         )?;
+        if request.has_version_3_rules() && command.badges.is_some() {
+            applied = badges.keep_unchanged_serials((&self.badges, &self.snapshot), applied)?;
+        }
         if request.has_format_3_rules() {
             self.usage
                 .admit_change(&self.snapshot, &applied)

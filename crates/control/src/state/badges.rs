@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use imbl::OrdMap;
 use prost::Message;
+use quayvox_routing::operation::UpdateUser;
 use quayvox_routing::{Applied, Operation, Snapshot, User, UserId, fold_number};
 use ring::hmac;
 
@@ -122,6 +123,38 @@ impl Badges {
             }
         }
         Ok(badges)
+    }
+
+    /// Returns `applied` with an empty `UpdateUser` for each assignment of the badge that its user had
+    /// in `previous`, because a new serial makes the user's device forget the badge.
+    pub(super) fn keep_unchanged_serials(
+        &mut self,
+        (previous, before): (&Self, &Snapshot),
+        applied: Applied,
+    ) -> Result<Applied, Rejection> {
+        let mut change = applied.delta.decode_change().map_err(reject_as_invalid)?;
+        let mut is_edited = false;
+        for operation in &mut change.operations {
+            if let Operation::ChangeBadge(assignment) = operation
+                && let Ok(user) = applied.snapshot.require_user(&assignment.user)
+                && before
+                    .require_user(&assignment.user)
+                    .is_ok_and(|old| old.id == user.id && previous.has_badge(old))
+                && let record = &previous.records[&user.id]
+                && self.owners.get(&record.hash) == Some(&user.id)
+            {
+                self.insert_record(record.clone());
+                *operation =
+                    UpdateUser { user: assignment.user.clone(), ..Default::default() }.into();
+                is_edited = true;
+            }
+        }
+        if !is_edited {
+            return Ok(applied);
+        }
+        before
+            .apply_requested_change(&change, applied.delta.get_recovery().cloned(), true)
+            .map_err(reject_as_invalid)
     }
 
     /// Merges `running_badges` into a backup's, so that a restore revives no badge that was replaced

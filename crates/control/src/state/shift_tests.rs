@@ -280,3 +280,18 @@ fn only_rules_version_3_corrects_the_time_of_an_emergency() {
         );
     }
 }
+
+#[test]
+fn from_rules_version_3_only_a_different_badge_gets_a_new_serial() {
+    let cases = [(3, "badge-of-anna"), (3, "new-badge"), (2, "badge-of-anna")];
+    let serials = cases.map(|(rules_version, badge)| {
+        let mut port = Port::new();
+        let hashes = port.state.badges.hash_assignments(b"key", [badge].into_iter()).unwrap();
+        let change = Change::from_iter([ChangeBadge { user: "Anna".into() }]);
+        let command = ChangeCommand { badges: Some(hashes.into()), ..ChangeCommand::new(&change) };
+        port.apply_request(Request { rules_version, ..Request::new("again", command) }).unwrap();
+        assert_eq!(port.sign_in("unit 1", badge), Ok(()));
+        port.get_user("Anna").badge_serial
+    });
+    assert_eq!(serials, [1, 2, 2]);
+}

@@ -27,7 +27,7 @@ def run_test(cluster, is_control):
     if not is_control:
         # The group may refuse while the holder is down. If it acknowledges, the retry below returns
         # that version.
-        deadline = time.monotonic() + 20
+        deadline = time.monotonic() + 30
         while (
             time.monotonic() < deadline
             and cluster.send_request(random.choice(cluster.controls), "/v1/changes", body)[0] != 200

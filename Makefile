@@ -3,6 +3,8 @@ TEST_PACKAGES := libnss3-tools nftables prometheus \
 	chromium faketime iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
 	openssl python3-dev python3-venv shellcheck tmux dbus-daemon pipewire-pulse wireplumber
 QUAYVOX := target/release/quayvox
+# It runs alone, because its echo path is a thread, whose delay changes on busy CPUs.
+ECHO_TEST := the_far_end_gets_40_db_less_of_its_own_speech_back
 PYTHON := .venv/bin/python
 ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console browser recording sweeps years)
 
@@ -33,7 +35,8 @@ demo: build-packages $(if $(HAS_VOICE_MODULE),voice-module)
 		--html output/demo/report.html --wav-dir output/demo
 
 test: voice-module lint
-	cargo test --locked --workspace --no-fail-fast
+	cargo test --locked --workspace --no-fail-fast -- --skip $(ECHO_TEST)
+	cargo test --locked --workspace --test headset $(ECHO_TEST)
 	$(PYTHON) -m pytest --quiet crates/console/tests
 	$(PYTHON) -m pytest --quiet --numprocesses $$((($$(nproc) + 3) / 4)) --dist worksteal testing/processes
 

@@ -34,15 +34,23 @@ fn a_muted_device_or_stream_or_an_all_zero_microphone_sounds_both_alarms() {
         "pulse:microphone.monitor",
         "--output pulse:earpiece --period-ms 20",
     );
-    // Sink input 0 is the microphone's signal, and 1 is the client's output.
+    // Sink input 0 is the microphone's signal. The client's streams are the newest: a stall reopens them.
     for (alarm, command, [faulty_value, normal_value]) in [
         ("microphone_lost", "set-source-mute microphone.monitor", ["1", "0"]),
-        ("microphone_lost", "set-source-output-mute 0", ["1", "0"]),
+        ("microphone_lost", "set-source-output-mute INPUT", ["1", "0"]),
         ("microphone_lost", "set-sink-input-mute 0", ["1", "0"]),
         ("earpiece_lost", "set-sink-mute earpiece", ["1", "0"]),
         ("earpiece_lost", "set-sink-volume earpiece", ["0%", "100%"]),
-        ("earpiece_lost", "set-sink-input-mute 1", ["1", "0"]),
+        ("earpiece_lost", "set-sink-input-mute OUTPUT", ["1", "0"]),
     ] {
+        let [input, output] = ["source-outputs", "sink-inputs"].map(|kind| {
+            wait_for_value("the client has its stream", || {
+                let list = server.run_pactl(&format!("list short {kind}"));
+                let line = list.lines().rfind(|line| line.contains("protocol-native"))?;
+                line.split_whitespace().next().map(String::from)
+            })
+        });
+        let command = command.replace("INPUT", &input).replace("OUTPUT", &output);
         server.run_pactl(&format!("{command} {faulty_value}"));
         wait_for_alarm(&mut signaller, alarm);
         wait_for_alarm(&mut driver, "member_dropped");

@@ -34,7 +34,7 @@ Exit status:
   0  acknowledged
   1  invalid; nothing was changed
   2  usage error
-  3  refused for lack of a majority; nothing was changed
+  3  refused, as for lack of a majority; nothing was changed
   4  outcome unknown; repeat the command with the printed --key
   5  acknowledged, but not in effect when --wait timed out";
 

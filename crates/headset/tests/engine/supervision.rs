@@ -537,6 +537,50 @@ fn removing_a_lost_member_over_the_headset_limit_ends_the_alarm() {
     assert_eq!(testbed.get_alarms(DRIVER), []);
 }
 
+#[test]
+fn a_power_off_over_the_headset_limit_does_not_hide_the_failure_of_the_users_other_headset() {
+    for delay_ms in [0, 1000] {
+        let mut testbed = start_burst(35, 0);
+        testbed.add_second_headset(DRIVER);
+        power_off(&mut testbed, 35);
+        testbed.advance_millis(delay_ms);
+        testbed.set_link_state(DRIVER, LinkState::Down);
+        for _ in 0..2 {
+            testbed.advance_millis(2000);
+            assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"], "delay_ms {delay_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_power_off_of_one_of_two_headsets_over_the_limit_alarms_only_if_it_cuts_a_burst() {
+    for (index, expected) in [(35, vec![]), (SIGNALLER, vec!["user-0"])] {
+        let mut testbed = start_burst(35, 0);
+        testbed.add_second_headset(SIGNALLER);
+        power_off(&mut testbed, index);
+        testbed.advance_millis(2000);
+        assert_eq!(list_lost_members(&testbed, DRIVER), expected);
+        assert_eq!(count_member_cues(&testbed, DRIVER), [expected.len(), 0]);
+    }
+}
+
+#[test]
+fn a_remaining_listener_prevents_the_alarm_of_a_removed_one_unless_its_earpiece_is_lost() {
+    for is_earpiece_lost in [false, true] {
+        let mut testbed = start_lift(3, 0);
+        testbed.apply_change([Operation::join_channel("user-2", "crane", true)]);
+        testbed.apply_change([Operation::join_channel("user-1", "crane", true)]);
+        let faults =
+            DeviceFaults { is_microphone_lost: true, is_earpiece_lost, ..DeviceFaults::default() };
+        testbed.clients[THIRD].engine.set_device_faults(testbed.now, faults);
+        testbed.press_talk(SIGNALLER);
+        testbed.advance_millis(2000);
+        testbed.apply_change([Operation::leave_channel("user-1", "crane")]);
+        testbed.advance_millis(1000);
+        assert_eq!(count_member_cues(&testbed, DRIVER)[0], usize::from(is_earpiece_lost));
+    }
+}
+
 /// Returns a testbed in which a partition separates the two members of `crew`.
 fn start_partition() -> Testbed {
     let mut testbed = Testbed::start(2);

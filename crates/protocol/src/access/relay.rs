@@ -139,6 +139,12 @@ pub struct Reachability {
     /// The browser users among `members`. Each is supervised only while it has selected the channel.
     #[prost(uint32, repeated, tag = "10")]
     pub browser_members: Vec<u32>,
+    /// Those of `members` who have more than one headset, whether running or not.
+    #[prost(uint32, repeated, tag = "11")]
+    pub multi_headset_members: Vec<u32>,
+    /// Those of `faulty_members` whose earpiece works.
+    #[prost(uint32, repeated, tag = "12")]
+    pub hearing_faulty_members: Vec<u32>,
 }
 
 /// Returns the id that a pooled device's streams have, whose tag none of `holder`'s own headsets has.

@@ -171,11 +171,13 @@ impl Coordinator {
             channel.map(|channel| self.locate_audience(snapshot, channel)).unwrap_or_default();
         let is_safety_critical = channel.is_some_and(|channel| channel.safety_critical);
         let (mut members, mut browser_members) = (Vec::new(), Vec::new());
+        let mut multi_headset_members = Vec::new();
         if let Some(channel) = channel.filter(|_| is_safety_critical) {
             for user in channel.listeners.iter().filter_map(|id| snapshot.users.get(id)) {
-                let has_headset = snapshot.iter_headsets(user).next().is_some();
-                if has_headset && !user.is_monitoring(channel) {
+                let headset_count = snapshot.iter_headsets(user).count();
+                if headset_count > 0 && !user.is_monitoring(channel) {
                     members.push(user.id.0);
+                    multi_headset_members.extend((headset_count > 1).then_some(user.id.0));
                     browser_members.extend((user.kind == UserKind::Browser).then_some(user.id.0));
                 }
             }
@@ -190,6 +192,7 @@ impl Coordinator {
         };
         let online_members = list_members(&[Availability::Reachable]);
         let faulty_members = list_members(&[Availability::EarpieceLost, Availability::ListenOnly]);
+        let hearing_faulty_members = list_members(&[Availability::ListenOnly]);
 
         let revision = is_safety_critical.then(|| snapshot.revision.into());
         let common = Reachability {
@@ -199,6 +202,8 @@ impl Coordinator {
             faulty_members,
             members,
             browser_members,
+            multi_headset_members,
+            hearing_faulty_members,
             ..Reachability::default()
         };
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayvox_protocol::access::Reachability;
+use quayvox_protocol::access::{PRESENCE_TIMEOUT, Reachability};
 use quayvox_protocol::datagram::{
     ECHO_TIMEOUT, EchoList, MAX_SUPERVISED_HEADSETS, MemberRole, SpeechLevel, Stamp, StreamId,
     SupervisionRecord,
@@ -28,6 +28,18 @@ pub(super) const IN_USE_DURATION: Duration = Duration::from_secs(10);
 
 /// A headset that has announced its departure is reported as absent within this time.
 const DEPARTURE_REPORT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Replaces `DEPARTURE_REPORT_TIMEOUT` for a user with several headsets: a later absence may be the
+/// failure of another one. The margin covers that headset's ping interval and jitter.
+const MULTI_HEADSET_REPORT_TIMEOUT: Duration =
+    PRESENCE_TIMEOUT.saturating_sub(Duration::from_millis(700));
+
+/// A headset's first record with `MemberRole::Departed`.
+struct DepartureNotice {
+    stream: StreamId,
+    received_at: LocalTime,
+    /// The notice accounts for the absence of the user, and not only of this headset.
+    covers_user: bool,
+}
 
 /// The end of a member's speech, by plan or by a restart.
 struct Departure {
@@ -72,10 +84,12 @@ pub(super) struct SupervisedChannel {
     present_speakers: Vec<UserId>,
     /// `Reachability::browser_members` of the latest report.
     browser_users: Vec<u32>,
+    /// `Reachability::multi_headset_members` of the latest report.
+    multi_headset_users: Vec<u32>,
     /// The headsets that are in a burst, while no records are sent.
     unsupervised_talkers: Vec<Member>,
-    /// When each user's headset last announced its departure.
-    departure_times: BTreeMap<UserId, LocalTime>,
+    /// The latest notice of each user.
+    departure_notices: BTreeMap<UserId, DepartureNotice>,
     /// The greatest `Reachability::revision` so far.
     report_revision: Option<Revision>,
     /// `Reachability::members` at that revision, and of each report adopted since.
@@ -152,7 +166,7 @@ impl SupervisedChannel {
     /// Returns whether the absence of `user` would be unplanned.
     pub fn is_expected(&self, user: UserId) -> bool {
         (self.report_revision.is_none() || self.reported_users.contains(&user))
-            && !self.departure_times.contains_key(&user)
+            && self.departure_notices.get(&user).is_none_or(|notice| !notice.covers_user)
     }
 
     /// Returns whether the members are waiting for this headset's next record.
@@ -276,11 +290,16 @@ impl SupervisedChannel {
         }
         self.listed_users = Some(listed_users);
         self.browser_users.clone_from(&report.browser_members);
+        self.multi_headset_users.clone_from(&report.multi_headset_members);
         let present_users = report.iter_present_members().map(UserId).collect();
         let previous_users = std::mem::replace(&mut self.present_users, present_users);
         let was_sending = previous_users.len() <= MAX_SUPERVISED_HEADSETS;
-        self.departure_times
-            .retain(|user, _| previous_users.contains(user) || !report.is_present(user.0));
+        self.departure_notices.retain(|user, notice| {
+            let is_absent = !report.is_present(user.0);
+            notice.covers_user |=
+                is_absent && now - notice.received_at < MULTI_HEADSET_REPORT_TIMEOUT;
+            previous_users.contains(user) || is_absent
+        });
         let is_speaker = |state: &Self, user| may_speak(channel, user) && state.is_expected(user);
         // A talker's absence may be reported before the change that caused it.
         let talkers = self.unsupervised_talkers.iter().filter(|talker| talker.is_in_burst(now));
@@ -315,6 +334,31 @@ impl SupervisedChannel {
         }
     }
 
+    fn handle_departure_notice(&mut self, now: LocalTime, record: &SupervisionRecord) {
+        let (user, stream) = (record.route.talker, record.stream);
+        let has_other_headset = self.multi_headset_users.contains(&user.0);
+        if self.departure_notices.get(&user).is_none_or(|notice| notice.stream != stream) {
+            // The report of the absence may overtake the record.
+            let covers_user = !has_other_headset || !self.present_users.contains(&user);
+            let notice = DepartureNotice { stream, received_at: now, covers_user };
+            self.departure_notices.insert(user, notice);
+        }
+        if self.sends_records() || !self.present_speakers.contains(&user) {
+            return;
+        }
+        if !self.is_expected(user) {
+            self.add_unsupervised_departure(now, user, record.is_talking);
+        } else if self
+            .unsupervised_talkers
+            .iter()
+            .any(|talker| (talker.user, talker.stream) == (user, Some(stream)))
+        {
+            self.add_unsupervised_departure(now, user, record.is_talking);
+            // The user remains a speaker until a report shows that no other headset runs.
+            self.present_speakers.push(user);
+        }
+    }
+
     /// Returns whether the sender is waiting for this headset's next record.
     pub fn handle_record(
         &mut self,
@@ -329,10 +373,7 @@ impl SupervisedChannel {
             return false;
         }
         if record.role == MemberRole::Departed {
-            self.departure_times.entry(user).or_insert(now);
-            if !self.sends_records() && self.present_speakers.contains(&user) {
-                self.add_unsupervised_departure(now, user, record.is_talking);
-            }
+            self.handle_departure_notice(now, record);
         }
         let placeholder_index = self.find_member(user, None);
         let index = self.find_member(user, Some(record.stream)).or(placeholder_index);
@@ -376,7 +417,8 @@ impl SupervisedChannel {
         mut report_change: impl FnMut(UserId, MemberChange),
     ) {
         self.update_limit(now);
-        self.departure_times.retain(|_, time| now - *time < DEPARTURE_REPORT_TIMEOUT);
+        self.departure_notices
+            .retain(|_, notice| now - notice.received_at < DEPARTURE_REPORT_TIMEOUT);
         self.unsupervised_talkers.retain(|talker| talker.has_recent_frame(now));
         for member in &mut self.members {
             member.is_browser = self.browser_users.contains(&member.user.0);

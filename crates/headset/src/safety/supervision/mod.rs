@@ -190,7 +190,9 @@ impl Supervision {
         let Some(view) = self.view.as_ref().filter(|_| !self.cut_bursts.is_empty()) else { return };
         for report in reports {
             let is_listening = |user: &UserId| {
-                report.online_members.contains(&user.0) && !report.browser_members.contains(&user.0)
+                (report.online_members.contains(&user.0)
+                    || report.hearing_faulty_members.contains(&user.0))
+                    && !report.browser_members.contains(&user.0)
             };
             self.cut_bursts.retain(|cut| {
                 let is_later = report.channel == cut.channel.0

@@ -129,3 +129,76 @@ def test_an_evacuation_channel_says_that_it_keeps_priority(console, cluster, cre
     console.dialog.get_by_label("Priority").uncheck()
     console.submit_dialog()
     expect(console.dialog.get_by_role("alert")).to_contain_text("always has priority")
+
+
+@pytest.mark.parametrize("has_evacuation", [False, True])
+def test_a_move_after_a_conflict_leaves_one_crew(console, cluster, crew, talker, has_evacuation):
+    yard, evacuation = f"Yard {crew.suffix}", f"Evacuation {crew.suffix}"
+    cluster.apply_operations({"op": "add_channel", "name": yard})
+    if has_evacuation:
+        cluster.apply_operations(
+            {"op": "add_channel", "name": evacuation, "priority": True, "evacuation": True},
+            {"op": "join", "user": crew.talker, "channel": evacuation, "listen_only": True},
+        )
+    expect(console.find_region(yard)).to_be_visible()
+    expect(console.page.locator(".member")).to_have_count(2 + has_evacuation)
+    console.search_board(crew.talker)
+    console.page.keyboard.press("Enter")
+    console.page.keyboard.press("m")
+    cluster.apply_operations(
+        {"op": "move", "user": crew.talker, "from": crew.channel, "to": crew.other_channel}
+    )
+    expect(console.find_member(crew.other_channel, crew.talker)).to_be_visible()
+    console.submit_dialog(name=yard)
+    expect(console.dialog.get_by_role("alert")).to_contain_text("was changed")
+
+    console.dialog.locator("[name=name]").fill(yard)
+    console.page.keyboard.press("Enter")
+    expect(console.page.locator("dialog [aria-busy]")).to_have_count(0)
+
+    crews = set(cluster.run_ctl("user", "show", crew.talker)["channels"]) - {evacuation}
+    talk_channel = talker.find_events("channel_selected")[-1]["channel"]
+    assert len(crews) == 1, f"{crews=}, {talk_channel=}, {console.last_change.inner_text()!r}"
+
+
+def test_a_duplicate_badge_keeps_the_other_edits(console, cluster, crew):
+    badge = f"B{crew.suffix}"
+    badges = [{"user": crew.listener, "badge": badge}]
+    cluster.call_api("/v1/changes", {"operations": [], "badges": badges})
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Details")
+    console.submit_dialog(number=crew.suffix, badge=badge)
+    expect(console.dialog.get_by_role("alert")).to_contain_text("already belongs")
+    assert console.dialog.get_by_label("Employee number").input_value() == crew.suffix
+
+
+def test_adding_a_user_with_a_badge_can_be_undone(console, crew):
+    console.click_button("Add user")
+    console.submit_dialog(name=f"Ida {crew.suffix}", badge=f"B{crew.suffix}")
+    console.expect_change("Add user")
+    assert console.last_change.get_by_role("button", name="Undo").count() == 1
+    console.click_button("Undo")
+    expect(console.page.locator(".changes li", has_text="Undo: Add")).to_contain_text("In effect")
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_a_patch_contains_each_confirmed_channel(console, cluster, crew, has_left):
+    yard = f"Yard {crew.suffix}"
+    cluster.apply_operations(
+        {"op": "add_channel", "name": yard},
+        {"op": "add_patch", "channels": [crew.other_channel, yard]},
+    )
+    expect(console.page.locator(".badge.patch")).to_have_count(2)
+    console.find_region(crew.channel).get_by_role("button", name="Patch").click()
+    console.submit_dialog(name=crew.other_channel)
+    expect(console.dialog.get_by_role("heading")).to_contain_text(yard)
+    if has_left:
+        cluster.apply_operations({"op": "remove_patch", "channel": yard})
+        expect(console.page.locator(".badge.patch")).to_have_count(0)
+    console.click_button("Patch all")
+    expect(console.last_change).to_contain_text("Patch")
+    expect(console.last_change).not_to_contain_text("Sending")
+
+    entry = console.last_change.inner_text()
+    if "Conflict" not in entry and yard in entry:
+        assert yard in str(cluster.call_api("/v1/patches")), entry

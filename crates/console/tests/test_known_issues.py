@@ -4,7 +4,9 @@ import time
 from datetime import UTC, datetime
 
 import pytest
+from console_page import format_local_time
 from local_cluster import pause_processes, run_cluster, wait_until
+from playwright.sync_api import expect
 
 
 def format_timestamp(unix_time):
@@ -91,3 +93,67 @@ def test_a_late_schedule_is_listed_with_the_time_that_it_ran(console, cluster, c
         "(all) => all.map((time) => Date.parse(time.dateTime))"
     )
     assert max(times) / 1000 > due_time + 3
+
+
+@pytest.mark.parametrize(
+    "is_roster",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="an undo ignores a membership that a roster repeats"
+            ),
+        ),
+    ],
+)
+def test_undoing_a_join_keeps_a_later_assignment(console, cluster, crew, is_roster):
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Join")
+    console.submit_dialog(name=crew.other_channel)
+    console.expect_change("Join")
+    if is_roster:
+        roster = f"Name;Channel\n{crew.talker};{crew.other_channel}"
+        cluster.call_api("/v1/rosters/apply", roster.encode())
+    else:
+        cluster.apply_operations(
+            {"op": "move", "user": crew.talker, "from": crew.channel, "to": crew.other_channel}
+        )
+    with console.page.expect_response("**/undo"):
+        console.last_change.get_by_role("button", name="Undo").press("Enter")
+
+    assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.other_channel]
+
+
+@pytest.mark.parametrize(
+    "button_name",
+    [
+        "Apply now",
+        pytest.param(
+            "Schedule",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="a schedule resolves the previewed names again"
+            ),
+        ),
+    ],
+)
+def test_a_previewed_roster_ignores_a_new_owner_of_the_name(console, cluster, crew, button_name):
+    console.open_page("Rosters")
+    console.preview_roster(f"Name;Channel\n{crew.talker};{crew.other_channel}".encode())
+    expect(console.find_row(crew.talker)).to_contain_text(crew.other_channel)
+    cluster.apply_operations(
+        {"op": "update_user", "user": crew.talker, "name": f"Ida {crew.suffix}"},
+        {"op": "add_user", "name": crew.talker},
+    )
+    console.click_button(button_name)
+    if button_name == "Schedule":
+        console.submit_dialog(at=format_local_time(time.time() + 5))
+        expect(console.page.locator("dialog [aria-busy]")).to_have_count(0)
+        wait_until(
+            lambda: all(item["state"] != "pending" for item in cluster.call_api("/v1/schedules"))
+        )
+    else:
+        expect(console.last_change).to_contain_text("Apply roster")
+        expect(console.last_change).not_to_contain_text("Sending")
+
+    assert cluster.run_ctl("user", "show", crew.talker)["channels"] == []

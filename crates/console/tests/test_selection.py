@@ -1,6 +1,7 @@
 """An action names everyone whom it affects, and applies only to what the dispatcher saw."""
 
 import pytest
+from local_cluster import wait_until
 from playwright.sync_api import expect
 
 
@@ -195,3 +196,43 @@ def test_a_change_before_a_restore_has_no_undo(console, cluster, crew, tmp_path)
     cluster.capture_ctl_output("backup", f"--output={tmp_path}/port.backup")
     cluster.run_ctl("restore", f"{tmp_path}/port.backup", "--confirm")
     expect(console.page.get_by_role("button", name="Undo")).to_have_count(0)
+
+
+@pytest.mark.parametrize("is_listen_only_first", [False, True])
+def test_moving_two_rows_keeps_the_speak_right(
+    console, cluster, crew, talker, is_listen_only_first
+):
+    yard = f"Yard {crew.suffix}"
+    cluster.apply_operations(
+        {"op": "add_channel", "name": yard},
+        {"op": "join", "user": crew.talker, "channel": crew.other_channel, "listen_only": True},
+    )
+    expect(console.page.locator(".member")).to_have_count(3)
+    channels = [crew.channel, crew.other_channel]
+    for channel in reversed(channels) if is_listen_only_first else channels:
+        console.find_member(channel, crew.talker).click()
+    console.move_selection(yard)
+    console.expect_change(f"Move {crew.talker} to {yard}")
+
+    user = cluster.run_ctl("user", "show", crew.talker)
+    assert user["channels"] == [yard]
+    assert user["listen_only_channels"] == [], talker.find_events("channel_selected")
+
+
+@pytest.mark.parametrize("listens_to_target", [False, True])
+def test_moving_a_priority_crew_needs_a_decision(console, cluster, crew, talker, listens_to_target):
+    if listens_to_target:
+        join = {"op": "join", "channel": crew.other_channel, "listen_only": True}
+        cluster.apply_operations(*({**join, "user": user} for user in [crew.talker, crew.listener]))
+    cluster.apply_operations({"op": "update_channel", "channel": crew.channel, "priority": True})
+    expect(console.find_region(crew.channel)).to_contain_text("Priority")
+    console.search_board(crew.channel)
+    console.page.keyboard.type("\nm")
+    console.submit_dialog(name=crew.other_channel)
+    expect(console.dialog.get_by_role("alert")).to_contain_text("Tick a channel to leave")
+    assert console.write_paths == []
+    console.dialog.get_by_label(f"off {crew.channel}").check()
+    console.submit_dialog()
+    console.expect_change(f"to {crew.other_channel}")
+    assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.other_channel]
+    wait_until(lambda: talker.find_events("channel_selected")[-1]["channel"] == crew.other_channel)

@@ -163,13 +163,22 @@ export function createChangePane() {
  */
 export const submitChange = (description, operations, baseVersion, badges = []) => {
   const [path, body] = ["/v1/changes", { operations, base_version: baseVersion }];
+  // Undoing an addition removes the user with the badge. No undo restores a previous badge.
+  const isPermanent = !operations.some((operation) => "op" in operation && operation.op === "add_user");
   // `request` is written to session storage, where a badge must not be.
   return badges.length
-    ? trackChange({ ...description, isPermanent: true }, (options) =>
+    ? trackChange({ ...description, isPermanent }, (options) =>
         postJson(path, { ...body, badges, ...options }),
       )
     : trackChange({ ...description, request: { path, body } });
 };
+
+/**
+ * A duplicate badge has the code `conflict` too, although the dialog's values are current.
+ * @type {(error: ApiError) => boolean}
+ */
+const isVersionConflict = ({ code, message }) =>
+  code === "conflict" && !/the badge for ".*" already belongs to "/.test(message);
 
 /**
  * Returns a function that submits a dialog's change, and throws if that is rejected, so that the dialog
@@ -181,7 +190,7 @@ export const submitChange = (description, operations, baseVersion, badges = []) 
 export const createDialogSubmitter =
   (baseVersion, reopenDialog) => async (description, operations, badges) => {
     const { rejection } = await submitChange(description, operations, baseVersion, badges);
-    if (rejection?.code === "conflict" && reopenDialog)
+    if (rejection && isVersionConflict(rejection) && reopenDialog)
       await replaceDialogs(
         reopenDialog,
         `${formatError(rejection)}. Nothing was saved; these are the current values.`,

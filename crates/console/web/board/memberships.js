@@ -2,7 +2,7 @@
 
 import { createElement, createField, formatCount } from "../dom.js";
 import { createNameList, showDialog } from "../forms.js";
-import { unassigned } from "../store.js";
+import { store, unassigned } from "../store.js";
 
 /** @typedef {import("../store.js").Channel} Channel */
 /** @typedef {{user: import("../store.js").User, channel: Channel, isExplicit?: boolean}} Membership `isExplicit`: its own row was clicked. */
@@ -86,7 +86,17 @@ export function listUnselectedNames(memberships) {
 }
 
 /**
- * Each user enters `to` once, from a crew if there is one, since a move carries its speak right along.
+ * Considers all of the user's channels, selected or not. A priority channel may be a speaker's crew.
+ * @type {(user: Membership["user"]) => boolean}
+ */
+const hasCrew = ({ channels, listenOnly }) =>
+  channels.some((id) => !listenOnly.includes(id) || !store.channels.get(id)?.priority);
+
+/** @type {(membership: Membership) => boolean} */
+const hasSpeakRight = ({ user, channel }) => !user.listenOnly.includes(channel.id);
+
+/**
+ * Each user enters `to` once, from a source with a speak right if there is one, since a move carries it along.
  * @param {Membership[]} memberships
  * @param {Membership[]} leaving Those of `memberships` that end.
  * @param {Channel} to
@@ -95,12 +105,12 @@ export function planMove(memberships, leaving, to) {
   const movedIds = new Set();
   const sources = leaving
     .filter(({ channel }) => channel.id !== to.id)
-    .toSorted((left, right) => Number(isRetainedByDefault(left)) - Number(isRetainedByDefault(right)));
-  // A user who is only on priority channels has no crew to leave.
-  const crewUserIds = new Set(
-    memberships.filter(({ channel }) => !channel.priority).map(({ user }) => user.id),
-  );
-  const joining = memberships.filter(({ user }) => !crewUserIds.has(user.id) && !user.isBrowser);
+    .toSorted(
+      (left, right) =>
+        Number(hasSpeakRight(right)) - Number(hasSpeakRight(left)) ||
+        Number(isRetainedByDefault(left)) - Number(isRetainedByDefault(right)),
+    );
+  const joining = memberships.filter(({ user }) => !hasCrew(user) && !user.isBrowser);
   return [...sources, ...joining.map(({ user }) => ({ user, channel: unassigned }))].flatMap(
     ({ user, channel }) => {
       const isMoved = movedIds.has(user.id);

@@ -25,6 +25,23 @@ const listAffectedNames = (...channels) => {
   return [...new Set(affected.flatMap(({ members }) => [...members].map((user) => user.name)))];
 };
 
+/**
+ * Describes the patch of two channels by the current routes. `names` has all of its channels but the first.
+ * @param {Channel[]} channels
+ */
+function describeNewPatch(...channels) {
+  const [channel, other] = channels.map((old) => store.channels.get(old.id) ?? old);
+  const joined = [other, ...[other, channel].flatMap(listPatchedChannels)].filter(
+    ({ id }) => id !== channel.id,
+  );
+  const names = [...new Set(joined.map(({ name }) => name))];
+  const description = {
+    summary: `Patch ${channel.name} with ${names.join(", ") || other.name}`,
+    names: listAffectedNames(channel, other),
+  };
+  return { names, description };
+}
+
 /** @param {Channel} channel */
 export function showPatchDialog(channel) {
   const submitFromDialog = createDialogSubmitter(store.version, () => {
@@ -51,16 +68,11 @@ export function showPatchDialog(channel) {
   ];
   showDialog(`Patch ${channel.name}`, fields, "Patch", async () => {
     const other = picker.getChannel();
-    const joined = [other, ...[other, channel].flatMap(listPatchedChannels)].filter(
-      ({ id }) => id !== channel.id,
-    );
-    const names = [...new Set(joined.map(({ name }) => name))];
-    const description = {
-      summary: `Patch ${channel.name} with ${names.join(", ") || other.name}`,
-      names: listAffectedNames(channel, other),
-    };
+    const { names, description } = describeNewPatch(channel, other);
     const text = `This extends a patch. All of these will hear each other: ${[channel.name, ...names].join(", ")}.`;
     if (names.length > 1 && !(await showConfirmation(description.summary, text, "Patch all"))) return;
-    return submitFromDialog(description, [{ op: "add_patch", channels: [channel.name, other.name] }]);
+    const operation = { op: "add_patch", channels: [channel.name, other.name] };
+    // A channel may have left the patch during the confirmation, which is not a conflict.
+    return submitFromDialog(describeNewPatch(channel, other).description, [operation]);
   });
 }

@@ -159,17 +159,22 @@ export class Selection {
   }
 
   /**
-   * After a conflict, the memberships that still exist are selected at the current version.
+   * After a conflict, the selection is repeated at the current version, without each user who has lost a
+   * selected membership.
    * @param {() => void} reopenDialog
    * @param {(membership: Membership) => boolean} needsDialog
    */
   #createSubmitter(reopenDialog, needsDialog = () => true) {
     return createDialogSubmitter(this.#baseVersion, () => {
-      const current = [...this.memberships.values()].flatMap((old) => {
+      const departedUserIds = new Set();
+      const remaining = [...this.memberships.values()].flatMap((old) => {
         const user = store.users.get(old.user.id);
         const channel = old.channel === unassigned ? unassigned : store.channels.get(old.channel.id);
-        return user && channel?.members.has(user) ? { ...old, user, channel } : [];
+        if (user && channel?.members.has(user)) return { ...old, user, channel };
+        departedUserIds.add(old.user.id);
+        return [];
       });
+      const current = remaining.filter(({ user }) => !departedUserIds.has(user.id));
       if (!current.some(needsDialog)) return;
       this.clearAll();
       this.toggleAll(current);
@@ -209,7 +214,7 @@ export class Selection {
       const changed = memberships.filter(({ user }) => changedNames.has(user.name));
       if (operations.length > 0)
         await submitFromDialog(describeChange(verb, changed, ` to ${to.name}`), operations);
-      else if (memberships.some(({ user }) => !user.channels.includes(to.id)))
+      else if (memberships.some(({ channel }) => channel.id !== to.id))
         throw new Error("Tick a channel to leave, or use Join.");
       this.clearAll();
     });

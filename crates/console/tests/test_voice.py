@@ -339,7 +339,8 @@ def test_makes_and_takes_a_private_call(voice, sound, account, crew, native, oth
     with hold_talk_button(voice):
         wait_until_heard(sound, NATIVE, BROWSER)
         assert_silent(sound, OTHER_NATIVE, BROWSER)
-    voice.click_button("Answer")
+    call = voice.page.get_by_role("listitem", name=f"Call from {crew.listener}")
+    call.get_by_role("button", name="Answer", exact=True).click()
     expect(voice.talk_button).to_contain_text(f"Call: {crew.listener}")
     with hold_talk_button(voice):
         wait_until_heard(sound, OTHER_NATIVE, BROWSER)

@@ -71,6 +71,7 @@ fn an_unknown_version_is_named() {
 #[test]
 fn the_largest_heartbeat_fits() {
     let heartbeat = Heartbeat {
+        requests_copies: true,
         revision: Some(Revision::new(u32::MAX, u64::MAX).into()),
         is_current: true,
         accepts_ingress: true,

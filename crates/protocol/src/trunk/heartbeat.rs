@@ -34,6 +34,9 @@ pub struct Heartbeat {
     /// The relay through which the recipient must send, because the direct path delivers nothing.
     #[prost(uint32, optional, tag = "9")]
     pub detour: Option<u32>,
+    /// This trunk within a site loses datagrams, so the recipient sends each frame twice.
+    #[prost(bool, tag = "10")]
+    pub requests_copies: bool,
 }
 
 impl Heartbeat {

@@ -43,6 +43,8 @@ pub(super) struct Trunk {
     pub pending_frames: VecDeque<FrameHandle>,
     /// Second copies of `pending_frames`, which follow them in the next batch.
     pub pending_copies: VecDeque<FrameHandle>,
+    /// See `Heartbeat::requests_copies`.
+    pub needs_copies_until: LocalTime,
     /// NACKs, and notices of shed frames.
     pub pending_signals: VecDeque<Record<'static>>,
     pub pending_supervision: VecDeque<SupervisionRecord>,
@@ -76,6 +78,7 @@ impl Trunk {
             heartbeat: Heartbeat::default(),
             pending_frames: VecDeque::new(),
             pending_copies: VecDeque::new(),
+            needs_copies_until: LocalTime::default(),
             pending_signals: VecDeque::new(),
             pending_supervision: VecDeque::new(),
             needs_heartbeat: false,

@@ -17,6 +17,11 @@ use super::trunk_table::{TrunkTable, get_recipient};
 use crate::worker::TrunkId;
 use crate::{Counter, Counters, DropReason};
 
+/// A trunk within a site carries second copies for this long after a lost datagram.
+const COPY_DURATION: Duration = Duration::from_secs(10);
+/// More lost datagrams in a row show an outage or a full socket, which copies would not repair.
+const MAX_REPAIRABLE_GAP: u64 = 2;
+
 /// What remains of a datagram after its clock, heartbeat and feedback records.
 pub(super) struct TrunkDatagram<'a> {
     pub trunk_index: usize,
@@ -46,7 +51,9 @@ impl TrunkReceiver<'_> {
         let index = self.trunks.find_index(id.node).ok_or(DropReason::UnknownSession)?;
         let trunk = &mut self.trunks.trunks[index];
         let link = trunk.get_receiving_link(id.generation).ok_or(DropReason::UnknownSession)?;
+        let expected_counter = link.get_expected_count();
         let opened = link.open(now, datagram)?;
+        let lost_count = opened.counter.saturating_sub(expected_counter);
         if let Some(datagram) = EncapsulatedDatagram::from_records(opened.records.clone()) {
             return self.carry_datagram(&datagram).map(|()| None);
         }
@@ -94,6 +101,14 @@ impl TrunkReceiver<'_> {
             heartbeat.is_some(),
             was_receiving,
         );
+        if trunk.line.is_none()
+            && trunk.is_up()
+            && was_synchronized
+            && (1..=MAX_REPAIRABLE_GAP).contains(&lost_count)
+        {
+            needs_reply |= trunk.needs_copies_until <= now;
+            trunk.needs_copies_until = now + COPY_DURATION;
+        }
         if let Some(round_trip) = clock.get_best_round_trip() {
             needs_reply |= !trunk.detector.is_receiving();
             trunk.detector.record_datagram(now, round_trip);

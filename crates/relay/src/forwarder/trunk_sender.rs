@@ -77,6 +77,7 @@ impl TrunkSender<'_> {
                     requests_feedback: line
                         .as_ref()
                         .is_some_and(|line| line.get_level() > LineLevel::Clear),
+                    requests_copies: now < trunk.needs_copies_until,
                     detour: trunk.inbound_path.via.map(|node| node.0),
                     ..self.own_state
                 };
@@ -132,7 +133,11 @@ impl TrunkSender<'_> {
                 self.trunks.queue_trunk(index);
             } else if !trunk.pending_copies.is_empty() {
                 trunk.pending_frames.append(&mut trunk.pending_copies);
-                self.trunks.add_to_remote_batch(now, index);
+                if trunk.line.is_some() {
+                    self.trunks.add_to_remote_batch(now, index);
+                } else {
+                    self.trunks.queue_trunk(index);
+                }
             }
             self.counters.increment(Counter::TrunkDatagramsSent);
             self.counters.add(Counter::TrunkFramesSent, frame_count);

@@ -224,6 +224,13 @@ impl TrunkTable {
             // After a pause the frame leaves at once, which saves both relays a wake-up.
             self.flush_at.get_or_insert(now.max(self.last_flush_at + MAX_BATCH_DELAY));
         }
+        let trunk = &mut self.trunks[index];
+        if trunk.heartbeat.requests_copies
+            && trunk.line.is_none()
+            && trunk.pending_copies.len() < MAX_PENDING_FRAME_COUNT
+        {
+            trunk.pending_copies.push_back(frame.handle);
+        }
         self.queue_frame(index, frame.handle)
     }
 

@@ -53,12 +53,13 @@ pub(crate) enum NetworkFault {
     Split { site: usize },
     Flood { site: usize, count: usize },
     Isolation { node_index: usize, from: PeerClass },
+    PortLoss { node_index: usize, percent: f64 },
 }
 
 impl NetworkFault {
     fn blocks_packet(&self, source: Endpoint, destination: Endpoint) -> bool {
         match *self {
-            Self::Override { .. } | Self::Flood { .. } => false,
+            Self::Override { .. } | Self::Flood { .. } | Self::PortLoss { .. } => false,
             Self::Partition { site, one_way } => {
                 source.site != destination.site
                     && (source.site == site || (!one_way && destination.site == site))
@@ -149,6 +150,15 @@ impl NetworkConditions {
         destination_site: usize,
     ) -> Option<&LinkProfile> {
         (source_site != destination_site).then(|| &self.wan[source_site][destination_site])
+    }
+
+    /// Returns the loss percentage at the port of either endpoint, if it has any.
+    pub(super) fn find_port_loss(&self, endpoints: [Endpoint; 2]) -> Option<f64> {
+        self.faults.iter().find_map(|fault| {
+            let NetworkFault::PortLoss { node_index, percent } = *fault else { return None };
+            let kind = EndpointKind::Relay { node_index };
+            endpoints.iter().any(|endpoint| endpoint.kind == kind).then_some(percent)
+        })
     }
 
     /// Returns whether a partition or an isolation drops the packet.

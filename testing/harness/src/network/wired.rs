@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rand::RngExt;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::conditions::{Endpoint, NetworkConditions};
 use super::link::{Arrivals, Link};
-use crate::random::create_rng;
+use crate::random::{SeededRng, create_rng};
 use crate::scenario::LinkConfig;
 use crate::time::HarnessTime;
 
@@ -59,11 +60,18 @@ pub struct WiredNetwork {
     queues: WanQueues,
     /// Keyed by the index into `queues`.
     links: FxHashMap<usize, Link>,
+    port_rng: SeededRng,
 }
 
 impl WiredNetwork {
     pub fn new(conditions: Arc<NetworkConditions>, queues: WanQueues, seed: u64) -> Self {
-        Self { conditions, seed, queues, links: FxHashMap::default() }
+        Self {
+            conditions,
+            seed,
+            queues,
+            links: FxHashMap::default(),
+            port_rng: create_rng(seed, "port", 0),
+        }
     }
 
     /// Returns the arrival times of a UDP payload of `byte_count` bytes that is sent at `now`.
@@ -75,7 +83,10 @@ impl WiredNetwork {
         destination: Endpoint,
         byte_count: usize,
     ) -> Arrivals {
-        if self.conditions.is_blocked(source, destination) {
+        let port_loss = self.conditions.find_port_loss([source, destination]);
+        if self.conditions.is_blocked(source, destination)
+            || port_loss.is_some_and(|percent| self.port_rng.random_bool(percent / 100.0))
+        {
             return Arrivals::default();
         }
         let Some(profile) = self.conditions.get_wan_profile(source.site, destination.site) else {

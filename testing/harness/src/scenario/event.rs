@@ -153,6 +153,12 @@ pub enum EventAction {
         from: PeerClass,
         for_s: f64,
     },
+    /// The port of the site's busiest relay drops `loss_percent` of its packets in each direction.
+    LossyRelay {
+        site: usize,
+        loss_percent: f64,
+        for_s: f64,
+    },
     /// Sends SIGTERM to the site's busiest relay, and starts it again after `for_s`.
     DrainRelay {
         site: usize,

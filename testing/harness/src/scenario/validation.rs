@@ -261,6 +261,10 @@ impl Scenario {
                 )?;
                 (Some(site), Some(for_s))
             }
+            LossyRelay { site, loss_percent, for_s } => {
+                section.check_range("loss_percent", loss_percent, 0.0..=100.0)?;
+                (Some(site), Some(for_s))
+            }
             PauseRelay { site, for_s }
             | FloodAccessPoints { site, for_s, .. }
             | SplitSite { site, for_s }

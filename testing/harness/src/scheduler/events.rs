@@ -26,6 +26,9 @@ pub(super) enum NodeFault {
     Reversible(NodeCommand, NodeCommand),
     Permanent(NodeCommand),
     Isolation(PeerClass),
+    PortLoss {
+        percent: f64,
+    },
     Slowdown {
         pause: Duration,
         period: Duration,
@@ -114,6 +117,9 @@ impl ScenarioScheduler {
             IsolateRelay { site, from, for_s } => {
                 plan_nodes(Some(site), 1, NodeFault::Isolation(from), Some(for_s))
             }
+            LossyRelay { site, loss_percent: percent, for_s } => {
+                plan_nodes(Some(site), 1, NodeFault::PortLoss { percent }, Some(for_s))
+            }
             KillControl { count, for_s, disk, first } => {
                 let selector = NodeSelector::Control { count, first };
                 vec![(0.0, Step::Node { selector, fault: Reversible(Kill, Start { disk }), for_s })]
@@ -187,7 +193,8 @@ impl ScenarioScheduler {
                     NetworkFault::Override { link, site, keys } => {
                         vec![FaultTarget::Links { link, site, is_severe: keys.is_severe() }]
                     }
-                    NetworkFault::Isolation { node_index, .. } => {
+                    NetworkFault::Isolation { node_index, .. }
+                    | NetworkFault::PortLoss { node_index, .. } => {
                         vec![FaultTarget::Node { node_index }]
                     }
                 };
@@ -208,6 +215,10 @@ impl ScenarioScheduler {
                                 interval,
                                 NetworkFault::Isolation { node_index, from },
                             );
+                        }
+                        NodeFault::PortLoss { percent } => {
+                            let fault = NetworkFault::PortLoss { node_index, percent };
+                            self.start_network_fault(interval, fault);
                         }
                         NodeFault::Slowdown { pause, period } => {
                             let until = interval.end;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayvox_audio::{AudioTime, Bus, CodecMode, DelayTarget, InsertOutcome, Payload, Playout};
 use quayvox_protocol::confinement::confine_panic;
 use quayvox_protocol::datagram::{
-    CaptureTime, Deadline, Delivery, FRAME_DURATION, Frame, RepairPolicy, Stamp,
+    CaptureTime, Deadline, Delivery, FRAME_DURATION, Frame, RepairPolicy, SpeechLevel, Stamp,
 };
 use quayvox_protocol::time::LocalTime;
 
@@ -22,6 +22,8 @@ const CAPTURE_DELAY_STEP: Duration = Duration::from_millis(1);
 const MAX_ABSORBED_DELAY: Duration = Duration::from_millis(14);
 /// Behind a full line, this leaves time for a batch, a short queue and one repair across the line.
 const FULL_LINE_DEADLINE: Duration = Duration::from_millis(230);
+/// A talker counts as speaking through the pauses between words.
+const SPEECH_HOLD_TIME: Duration = Duration::from_secs(1);
 /// A mapping is replaced when it is this old, or differs this much from a new estimate.
 const CLOCK_MAPPING_LIFETIME_MICROS: i64 = 1_000_000;
 const CLOCK_STEP_MICROS: i64 = 10_000;
@@ -33,6 +35,8 @@ pub(super) struct Talker {
     captured_at: LocalTime,
     /// When the latest queued frame arrived.
     pub received_at: LocalTime,
+    /// The same for a frame that may be speech, or is a loud sound such as a signal tone.
+    speech_received_at: LocalTime,
     pub playout: Playout<Stamp>,
     pub gate: Gate,
     /// The talker limit rejected the latest frame.
@@ -58,6 +62,7 @@ impl Talker {
             stamp,
             captured_at: capture.estimate,
             received_at: now,
+            speech_received_at: LocalTime::default(),
             playout: Playout::new(CodecMode::default(), None),
             arrivals,
             gate: Gate::default(),
@@ -144,8 +149,15 @@ impl Talker {
         }
         if outcome == InsertOutcome::Queued {
             (self.stamp, self.captured_at, self.received_at) = (stamp, captured_at, now);
+            if stamp.level.may_be_speech() || stamp.level == SpeechLevel::new(0.0, false) {
+                self.speech_received_at = now;
+            }
         }
         outcome == InsertOutcome::Queued
+    }
+
+    pub fn is_speaking(&self, now: LocalTime) -> bool {
+        !self.playout.is_idle() && now - self.speech_received_at < SPEECH_HOLD_TIME
     }
 
     fn smooth_capture_time(&self, stamp: &Stamp, estimate: LocalTime) -> LocalTime {

@@ -1,8 +1,8 @@
 //! Patches and the evacuation call.
 
 use quayvox_headset::{Cue, TalkMode};
-use quayvox_routing::Operation;
 use quayvox_routing::operation::{AddChannel, AddPatch, RemovePatch};
+use quayvox_routing::{ChannelId, Operation};
 
 use crate::testbed::*;
 
@@ -74,5 +74,25 @@ fn an_evacuation_call_is_far_louder_at_any_volume_and_has_no_time_limit() {
         let [lift, evacuation] =
             [1, 2].map(|harmonic| testbed.clients[LISTENER].measure_harmonic(harmonic));
         assert!(lift > 0.04 && evacuation > 3.0 * lift, "{lift} {evacuation}");
+    }
+}
+
+#[test]
+fn patched_speech_has_the_volume_and_the_floor_of_the_listeners_channel() {
+    for (talker, listener, muted_channel, is_audible) in
+        [(2, LISTENER, None, true), (2, 3, Some(ChannelId(4)), false), (TALKER, 2, None, true)]
+    {
+        let mut testbed = Testbed::start(4);
+        testbed.apply_change([
+            Operation::add_channel("yard"),
+            Operation::move_user("user-0", "crew", "crane"),
+            Operation::move_user("user-1", "crew", "crane"),
+            Operation::move_user("user-3", "crew", "yard"),
+            AddPatch { channels: ["crew", "crane", "yard"].map(Into::into).into() }.into(),
+        ]);
+        testbed.clients[listener].engine.set_volume(muted_channel, 0);
+        assert!(testbed.find_listeners(talker).contains(&listener));
+        let peak = testbed.clients[listener].output_peak;
+        assert_eq!(peak > 0.01, is_audible, "peak {peak} from {talker} at {listener}");
     }
 }

@@ -252,3 +252,20 @@ fn a_revoked_listener_discards_its_buffered_frames() {
     let stops = listener.find_event_times(|event| matches!(event, Event::TalkerStopped { .. }));
     assert_eq!(stops.last(), Some(&refusals[0]));
 }
+
+#[test]
+fn a_steady_delay_near_the_deadline_drops_no_frame() {
+    for delay_tenths_ms in (200..300).step_by(2) {
+        let mut testbed = Testbed::start(2);
+        testbed.step_duration = Duration::from_micros(100);
+        testbed.restart_client(LISTENER);
+        testbed.clients[LISTENER].profile = create_clean_link(f64::from(delay_tenths_ms) / 10.0);
+        // The latest start of a frame is then just before the start of a block.
+        testbed.clients[LISTENER].engine.set_device_delay(Duration::from_micros(4200));
+        testbed.advance_millis(2000);
+        testbed.send_burst(2000);
+        let delays = testbed.collect_delays();
+        let dropped_count = delays[10..].iter().filter(|delay| delay.is_none()).count();
+        assert_eq!(dropped_count, 0, "delay_tenths_ms {delay_tenths_ms}");
+    }
+}

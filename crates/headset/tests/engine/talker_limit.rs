@@ -78,3 +78,33 @@ fn a_listener_gets_a_bounded_number_of_talkers_and_mixes_the_loudest() {
         assert_eq!((listener_rate as f64 / 50.0).round() as usize, max_forwarded_count);
     }
 }
+
+/// Returns with `MAX_MIXED_TALKERS` open microphones on `crane`, to which the listener listens too.
+fn open_crane_microphones(amplitude: f32) -> Testbed {
+    let mut testbed = Testbed::start(2 + MAX_MIXED_TALKERS);
+    let indices = LISTENER + 1..testbed.clients.len();
+    let move_user = |index| Operation::move_user(&format!("user-{index}"), "crew", "crane");
+    let join = Operation::join_channel("user-1", "crane", true);
+    testbed.apply_change(indices.clone().map(move_user).chain([join]));
+    for index in indices {
+        testbed.clients[index].amplitude = amplitude;
+        testbed.set_talk_mode(index, TalkMode::OpenMicrophone);
+    }
+    testbed
+}
+
+#[test]
+fn silent_safety_critical_microphones_displace_no_speech() {
+    let mut testbed = open_crane_microphones(0.0003);
+    testbed.advance_millis(3000);
+    assert_talker_is_heard_whole(&mut testbed);
+}
+
+#[test]
+fn safety_critical_speech_displaces_no_call() {
+    let mut testbed = open_crane_microphones(0.0003);
+    testbed.clients[TALKER].engine.call_user(testbed.now, "user-1").unwrap();
+    testbed.advance_millis(1000);
+    testbed.clients.iter_mut().for_each(|client| client.amplitude = 0.2);
+    assert_talker_is_heard_whole(&mut testbed);
+}

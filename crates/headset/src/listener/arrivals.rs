@@ -36,13 +36,11 @@ pub(super) struct Budget {
     pub max_delay: Duration,
     /// How long before its play time a frame must arrive: the pipeline delay plus half a block.
     pub lead_time: Duration,
-    /// How much longer than half a block the arriving frame waits for the next block.
-    pub excess_wait: Duration,
 }
 
 impl Budget {
     fn is_late(&self, age: Duration) -> bool {
-        age + self.lead_time + self.excess_wait > self.deadline
+        age + self.lead_time > self.deadline
     }
 }
 
@@ -105,7 +103,7 @@ impl ArrivalEstimator {
         }
         self.late_bitmap = self.late_bitmap << 1 | u128::from(is_late);
         // One stall raises the peak by at most three frames.
-        self.peak_age = (age + budget.excess_wait)
+        self.peak_age = age
             .min(self.peak_age.max(budget.deadline) + FRAME_DURATION * 3)
             .max(self.peak_age.saturating_sub(FRAME_DURATION / 100));
         let count_late =
@@ -171,9 +169,7 @@ impl ArrivalEstimator {
         let nacks = plan.schedule_nacks(overdue_age, max_age);
         let grace = self.get_grace();
         if self.is_extended || !grace.is_zero() && budget.kind == Deadline::OnSite {
-            // An extended delay decays, which can move a frame's start into a rendered block.
-            let margin = MIN_SPREAD * self.is_extended.into();
-            return (DelayTarget { target: limit.saturating_sub(margin), limit, grace }, nacks);
+            return (DelayTarget { target: limit, limit, grace }, nacks);
         }
 
         let held_age = match budget.kind {
@@ -212,7 +208,6 @@ mod tests {
         deadline: Duration::from_millis(53),
         max_delay: Duration::from_millis(290),
         lead_time: Duration::from_millis(9),
-        excess_wait: Duration::ZERO,
     };
 
     #[derive(Default)]

@@ -1,4 +1,4 @@
-"""A site loses both relays at 5% Wi-Fi loss. K53 (`--drain`): one relay drains, and the other
+"""A site loses both relays at 5% Wi-Fi loss. With `--drain`, one relay drains, and the other
 crashes 1 s later.
 
 Each of 6 trials measures each listener's longest gap. The control kills only one relay.

@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
+use quayvox_protocol::datagram::LinkIndex;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, NodeId, SiteId};
+use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, Node, NodeId, SiteId};
 
 use super::cell_sensor::MIN_PROBE_SILENCE;
 use super::handshake_pacer::Service;
@@ -29,6 +30,8 @@ const REMOTE_TURN_PERIOD: usize = 3;
 /// After this long with no datagram from any relay, another site is tried. A supervised headset
 /// waits half as long, and so dials before the others.
 const SITE_SILENCE: Duration = Duration::from_millis(450);
+/// A starting headset probes relays after this long with no connection.
+const INITIAL_SEARCH_DELAY: Duration = Duration::from_millis(250);
 /// How often the choice is reconsidered while a relay is missing.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -69,6 +72,9 @@ impl Connections {
                 (false, true) => Availability::Live,
                 (false, false) => Availability::Pending,
             };
+        }
+        if self.search.is_dead(now, node) || self.handshakes.is_relay_dead(node) {
+            return Availability::Unavailable;
         }
         let is_urgent = self.primary.is_some() && !self.has_live_session(now);
         let delay = if is_urgent { URGENT_ATTEMPT_DELAY } else { ATTEMPT_DELAY };
@@ -112,6 +118,7 @@ impl Connections {
             std::mem::replace(&mut self.dialer.was_live, is_live) && !is_live;
         self.handshakes.end_retry_delays(now, has_lost_last_session);
         self.close_expired_handshake(now, outputs);
+        self.update_search(now);
         if self.handshakes.is_empty()
             && let Some(node) = self.sites.discovery_queue.pop()
             && self.get_availability(now, node) == Availability::Untried
@@ -124,6 +131,7 @@ impl Connections {
             && (self.link.is_congested() || !self.is_site_silent(now));
         if !is_complete {
             if !self.defers_standby_replacement(now) {
+                self.connect_draining_relay(now, outputs);
                 self.replace_missing_relays(now, outputs);
             }
             self.postpone_rebalance(now);
@@ -137,9 +145,10 @@ impl Connections {
         }
         if is_complete {
             self.pacer.reset_backoff();
-            self.line_sensor.measure_baseline(now, || {
-                let relay = self.sites.iter_other_sites().flatten().next()?;
-                Some(self.sites.topology.nodes.get(&relay)?.address)
+            self.line_sensor.measure_baseline(now, |index| {
+                let relays = Vec::from_iter(self.sites.iter_other_sites().flatten());
+                let relay = relays.get(index.checked_rem(relays.len())?)?;
+                Some(self.sites.topology.nodes.get(relay)?.address)
             });
         }
         let is_settled = is_complete && self.handshakes.is_empty();
@@ -147,7 +156,58 @@ impl Connections {
         self.handshakes
             .iter_attach_times()
             .chain(self.line_sensor.poll_timeout(now))
+            .chain(self.search.poll_timeout(now))
             .fold(poll_time, Ord::min)
+    }
+
+    /// Probes the relays while no session answers, unless the cell needs the airtime.
+    fn update_search(&mut self, now: LocalTime) {
+        let is_answering = |session: &RelaySession| {
+            !session.is_draining && session.path.get_unanswered_duration(now) < SUSPICION_TIMEOUT
+        };
+        let is_starting = self.primary.is_none();
+        if self.sessions.iter().any(is_answering) {
+            self.search.end_search();
+        } else if self.search.schedule_round(now, INITIAL_SEARCH_DELAY * is_starting.into())
+            && (self.is_handshake_due(now) && !self.link.is_collapsed()
+                || self.cell_sensor.is_clear(now))
+            && !(is_starting && self.handshakes.has_connection())
+        {
+            let mut relays = self.sites.rank_all_relays();
+            // Pings already test a relay with a session.
+            relays
+                .retain(|relay| self.find_session(relay.id).is_none_or(|session| session.is_reset));
+            let links =
+                if self.backup.is_some() { &LinkIndex::ALL } else { LinkIndex::First.as_slice() };
+            self.search.start_round(now, &relays, links);
+        }
+        self.handshakes.mark_dead_relays(|node| self.search.is_dead(now, node));
+        // On a full line, a silence is more likely loss than a failed relay.
+        let is_line_full = self.link.controller.line == LineUse::Full;
+        self.pacer.refund_fallback(|node| {
+            let has_failed = |session: &RelaySession| {
+                session.node == node
+                    && session.path.is_synchronized()
+                    && session.path.is_silent(now)
+            };
+            self.search.is_dead(now, node) || !is_line_full && self.sessions.iter().any(has_failed)
+        });
+    }
+
+    /// Returns the preferred relay among those that the search has found.
+    fn find_available_relay(&self, now: LocalTime) -> Option<&Node> {
+        self.search.poll_timeout(now)?;
+        self.sites
+            .rank_all_relays()
+            .into_iter()
+            .find(|relay| self.search.is_available(now, relay.id))
+    }
+
+    /// Tries a relay whose drain may have ended while the headset had no session.
+    fn connect_draining_relay(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        if let Some(relay) = self.find_available_relay(now).filter(|relay| relay.draining) {
+            self.connect_relay(now, relay.id, false, outputs);
+        }
     }
 
     /// Returns whether a relay has failed, another one serves the headset, and it is too early to
@@ -189,7 +249,9 @@ impl Connections {
         if self.sessions.iter().all(|session| session.path.is_silent(now))
             && self.pacer.needs_single_attempts(now, self.get_service(now))
         {
-            if self.line_sensor.is_searching() || self.needs_initial_fallback() {
+            if let Some(relay) = self.find_available_relay(now) {
+                self.connect_relay(now, relay.id, false, outputs);
+            } else if self.line_sensor.is_searching() || self.needs_initial_fallback() {
                 self.connect_other_site(now, outputs);
             }
             return self.connect_next_relay(now, outputs);
@@ -237,8 +299,15 @@ impl Connections {
 
     fn connect_other_site(&mut self, now: LocalTime, outputs: &mut Outputs) {
         for relays in self.sites.iter_other_sites().collect::<Vec<_>>() {
-            let candidates = self.find_candidates(now, relays.iter().take(SESSION_COUNT));
-            if self.connect_site(now, candidates, outputs) > 0 {
+            let is_running = |node: &&NodeId| match self.find_session(**node) {
+                Some(session) => !session.path.is_silent(now),
+                None => !self.search.is_dead(now, **node),
+            };
+            let candidates =
+                self.find_candidates(now, relays.iter().filter(is_running).take(SESSION_COUNT));
+            // A crew falls back together, so a queue on the line is no reason to try the next site.
+            let has_untried_relay = !candidates.untried_relays.is_empty();
+            if self.connect_site(now, candidates, outputs) > 0 || has_untried_relay {
                 break;
             }
         }
@@ -312,7 +381,12 @@ impl Connections {
         let required_count = if self.pacer.allows_second_session(now) { SESSION_COUNT } else { 1 };
         for node in untried_relays {
             if available_count < required_count {
-                available_count += usize::from(self.connect_relay(now, node, false, outputs));
+                let is_started = self.connect_relay(now, node, false, outputs);
+                available_count += usize::from(is_started);
+                // The `LineSensor` probes one relay of another site at a time.
+                if !is_started && !self.sites.ranked_relays.contains(&node) {
+                    break;
+                }
             }
         }
         available_count
@@ -350,18 +424,19 @@ impl Connections {
             // After a drain or another relay's failure, silence is unlikely to be a Wi-Fi outage.
             let is_site_failing = (self.sessions.iter())
                 .any(|session| session.is_draining || session.path.is_last_of_site);
-            // Safety-critical crews get the line first.
+            // Safety-critical crews get the line first. The sensor measures only the first link.
             if (!service.is_supervised || service.has_live_session)
+                && self.get_active_link() == LinkIndex::First
                 && !self.line_sensor.check_line(
                     now,
-                    relay.address,
+                    relay,
                     service.link_silence + SITE_SILENCE * is_site_failing.into(),
                     &mut self.rng,
                 )
             {
                 return false;
             }
-            self.pacer.record_fallback(now);
+            self.pacer.record_fallback(now, node);
         }
         self.handshakes.start_attempt(now, relay, is_discovery, outputs);
         true

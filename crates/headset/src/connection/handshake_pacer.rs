@@ -6,6 +6,7 @@ use std::time::Duration;
 use quayvox_protocol::access::SESSION_TIMEOUT;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::CONNECT_TIMEOUT;
+use quayvox_routing::NodeId;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
@@ -58,6 +59,7 @@ pub(super) struct HandshakePacer {
     /// The start of the latest handshake with another site.
     fallback_started_at: LocalTime,
     fallback_count: u32,
+    fallback_relay: Option<NodeId>,
 }
 
 impl HandshakePacer {
@@ -132,7 +134,16 @@ impl HandshakePacer {
         self.second_handshake_at.is_none() && self.fallback_count < INITIAL_FALLBACK_COUNT
     }
 
-    pub fn record_fallback(&mut self, now: LocalTime) {
+    /// Ends the interval after the latest handshake with another site, if its relay `is_dead`.
+    pub fn refund_fallback(&mut self, is_dead: impl FnOnce(NodeId) -> bool) {
+        if self.fallback_relay.take_if(|relay| is_dead(*relay)).is_some() {
+            self.fallback_started_at = LocalTime::default();
+            self.fallback_count = self.fallback_count.saturating_sub(1);
+        }
+    }
+
+    pub fn record_fallback(&mut self, now: LocalTime, relay: NodeId) {
+        self.fallback_relay = Some(relay);
         (self.fallback_started_at, self.fallback_count) =
             (now, self.fallback_count.saturating_add(1));
     }

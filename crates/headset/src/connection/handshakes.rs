@@ -37,6 +37,8 @@ struct Attempt {
     site: SiteId,
     started_at: LocalTime,
     is_discovery: bool,
+    /// See `RelaySearch::is_dead`. Such an attempt counts towards no limit.
+    is_relay_dead: bool,
     /// Set once connected, while the reply to `Attach` is outstanding.
     handshake: Option<Handshake>,
 }
@@ -92,7 +94,22 @@ impl Handshakes {
     }
 
     pub fn count_attempts(&self, site: SiteId) -> usize {
-        self.attempts.iter().filter(|attempt| attempt.site == site).count()
+        self.attempts
+            .iter()
+            .filter(|attempt| attempt.site == site && !attempt.is_relay_dead)
+            .count()
+    }
+
+    /// The mark outlasts the search, which ends with the first attachment.
+    pub fn mark_dead_relays(&mut self, is_dead: impl Fn(NodeId) -> bool) {
+        for attempt in &mut self.attempts {
+            attempt.is_relay_dead =
+                attempt.handshake.is_none() && (attempt.is_relay_dead || is_dead(attempt.node));
+        }
+    }
+
+    pub fn is_relay_dead(&self, node: NodeId) -> bool {
+        self.attempts.iter().any(|attempt| attempt.node == node && attempt.is_relay_dead)
     }
 
     pub fn get_start_time(&self, node: NodeId) -> Option<LocalTime> {
@@ -122,7 +139,7 @@ impl Handshakes {
 
     /// One site gets at most half of the attempts.
     pub fn allows_attempt(&self, node: NodeId, site: SiteId) -> bool {
-        self.attempts.len() < MAX_ATTEMPT_COUNT
+        self.attempts.iter().filter(|attempt| !attempt.is_relay_dead).count() < MAX_ATTEMPT_COUNT
             && self.count_attempts(site) < MAX_ATTEMPT_COUNT / 2
             && self.get_start_time(node).is_none()
             && !self.is_retry_delayed(node)
@@ -136,7 +153,14 @@ impl Handshakes {
         outputs: &mut Outputs,
     ) {
         let &Node { id: node, site, address, .. } = relay;
-        self.attempts.push(Attempt { node, site, started_at: now, is_discovery, handshake: None });
+        self.attempts.push(Attempt {
+            node,
+            site,
+            started_at: now,
+            is_discovery,
+            is_relay_dead: false,
+            handshake: None,
+        });
         outputs
             .commands
             .push_back(TransportCommand::Connect { peer: Identity::Relay(node), address });
@@ -254,6 +278,9 @@ impl Connections {
     ) {
         let attempt =
             self.handshakes.attempts.extract_if(.., |attempt| attempt.node == relay).next();
+        if let Some(attempt) = attempt.as_ref().filter(|attempt| attempt.is_discovery) {
+            self.sites.queue_next_discovery(attempt.site, relay);
+        }
         // These run beside the site's own attempts, whose timeouts already raise the backoff.
         let is_starting_fallback = self.primary.is_none()
             && self.get_local_site().is_some()
@@ -320,6 +347,7 @@ impl Connections {
         outputs: &mut Outputs,
     ) {
         let Some(relay) = self.handle_closed(now, connection) else { return };
+        self.search.record_refusal(relay);
         if self.primary.is_none()
             && matches!(reason, RefusalReason::NotEnrolled | RefusalReason::Unavailable)
         {

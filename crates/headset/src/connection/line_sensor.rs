@@ -11,10 +11,12 @@ use std::time::Duration;
 use quayvox_protocol::datagram::LineProbe;
 use quayvox_protocol::machine::Transmit;
 use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{Node, SiteId};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
 use super::cell_sensor::CELL_TOKEN_BIT;
+use super::relay_search::SEARCH_TOKEN_BIT;
 
 /// How often the line's own round trip is measured, once it is known and before.
 const BASELINE_INTERVALS: [Duration; 2] = [Duration::from_secs(120), Duration::from_millis(700)];
@@ -40,6 +42,10 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct LineSensor {
     /// The two latest round trips of a line that this site did not depend on.
     baselines: [Option<Duration>; 2],
+    /// The site at the far end of that line.
+    baseline_site: Option<SiteId>,
+    /// The relay of the latest `check_line`.
+    probed_address: Option<SocketAddr>,
     next_baseline_at: LocalTime,
     unanswered_count: u32,
     /// The start of the current or next round.
@@ -54,19 +60,22 @@ pub(crate) struct LineSensor {
 }
 
 impl LineSensor {
-    /// Call it while the headset has its own site's relays.
+    /// Call it while the headset has its own site's relays. `find_relay` gets a wrapping index,
+    /// which advances with each unanswered measurement.
     pub fn measure_baseline(
         &mut self,
         now: LocalTime,
-        find_relay: impl FnOnce() -> Option<SocketAddr>,
+        find_relay: impl FnOnce(usize) -> Option<SocketAddr>,
     ) {
         self.round_at = None;
         if now >= self.next_baseline_at {
             let [known, unknown] = BASELINE_INTERVALS;
             let unknown = unknown * (1 << self.unanswered_count.min(MAX_BASELINE_DOUBLING_COUNT));
             self.next_baseline_at = now + if self.baselines[1].is_some() { known } else { unknown };
-            (self.pending_destination, self.unanswered_count) =
-                (find_relay(), self.unanswered_count.saturating_add(1));
+            (self.pending_destination, self.unanswered_count) = (
+                find_relay(self.unanswered_count as usize),
+                self.unanswered_count.saturating_add(1),
+            );
         }
     }
 
@@ -82,11 +91,19 @@ impl LineSensor {
     pub fn check_line(
         &mut self,
         now: LocalTime,
-        relay: SocketAddr,
+        relay: &Node,
         link_silence: Duration,
         rng: &mut SmallRng,
     ) -> bool {
-        let Some(max_round_trip) = self.get_max_round_trip() else { return true };
+        // The round trip of one line does not show a queue on another.
+        let max_round_trip =
+            self.get_max_round_trip().filter(|_| self.baseline_site == Some(relay.site));
+        let Some(max_round_trip) = max_round_trip else { return true };
+        // Rounds that a dead relay left unanswered must not delay the next relay.
+        let is_new_relay = self.probed_address.replace(relay.address) != Some(relay.address);
+        if is_new_relay && self.sent_count > 0 && !self.has_late_reply && !self.is_load_test {
+            self.sent_count = 0;
+        }
         self.round_at.take_if(|time| now - *time > SEARCH_TIMEOUT);
         let mut round_at = *self.round_at.get_or_insert_with(|| {
             (self.round_count, self.sent_count, self.has_late_reply) = (0, 0, false);
@@ -111,7 +128,8 @@ impl LineSensor {
         if self.sent_count < PROBES_PER_ROUND {
             if now >= round_at + PROBE_INTERVAL * self.sent_count {
                 self.round_at = Some(now - PROBE_INTERVAL * self.sent_count);
-                (self.pending_destination, self.sent_count) = (Some(relay), self.sent_count + 1);
+                (self.pending_destination, self.sent_count) =
+                    (Some(relay.address), self.sent_count + 1);
                 self.unanswered_count = 0;
             }
         } else if now
@@ -130,7 +148,7 @@ impl LineSensor {
         false
     }
 
-    pub fn handle_reply(&mut self, now: LocalTime, reply: LineProbe) {
+    pub fn handle_reply(&mut self, now: LocalTime, site: SiteId, reply: LineProbe) {
         let round_trip =
             Duration::from_micros((now.as_micros() as u32).wrapping_sub(reply.token).into());
         if let Some(round_at) = self.round_at {
@@ -140,7 +158,8 @@ impl LineSensor {
                 self.clear_at = now;
             }
         } else if round_trip < SEARCH_TIMEOUT && std::mem::take(&mut self.unanswered_count) > 0 {
-            self.baselines = [Some(round_trip), self.baselines[0]];
+            let is_same_line = self.baseline_site.replace(site) == Some(site);
+            self.baselines = [Some(round_trip), self.baselines[0].filter(|_| is_same_line)];
         }
     }
 
@@ -151,7 +170,10 @@ impl LineSensor {
 
     pub fn write_probe(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
         let destination = self.pending_destination.take()?;
-        let probe = LineProbe { is_reply: false, token: now.as_micros() as u32 & !CELL_TOKEN_BIT };
+        let probe = LineProbe {
+            is_reply: false,
+            token: now.as_micros() as u32 & !(CELL_TOKEN_BIT | SEARCH_TOKEN_BIT),
+        };
         let is_padded = self.is_searching() && self.is_load_test && self.sent_count == 1;
         Some(Transmit { destination, length: probe.write_datagram(buffer, is_padded) })
     }

@@ -79,10 +79,17 @@ impl Connections {
                 .as_ref()
                 .filter(|backup| now < backup.carries_transport_until && !backup.is_lost);
             backup.map_or(active, |backup| backup.index).as_slice()
-        } else if self.sessions.is_empty() && silence.as_secs() / CONNECT_TIMEOUT.as_secs() % 3 == 1
-        {
+        } else if let Some(link) = self.search.find_only_working_link(now) {
             // A relay answers the copy that arrives first, even on a link that works only one way.
-            active.get_other().as_slice()
+            link.as_slice()
+        } else if self.get_lost_link().is_some()
+            && (!self.sessions.is_empty() || self.search.poll_timeout(now).is_some())
+        {
+            // Pings or probes show when the lost link returns.
+            active.as_slice()
+        } else if self.sessions.is_empty() {
+            let turn = silence.as_secs() / CONNECT_TIMEOUT.as_secs() % 3;
+            [&LinkIndex::ALL, active.get_other().as_slice(), active.as_slice()][turn as usize]
         } else {
             &LinkIndex::ALL
         }

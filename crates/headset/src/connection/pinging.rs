@@ -243,13 +243,20 @@ impl Connections {
     /// Sends the pings that are due before the next frame now, to share a datagram or a wake-up.
     pub fn advance_regular_pings(&mut self, now: LocalTime) {
         let has_airtime = self.get_plan().uplink_copy_count > 1;
+        let is_line_shared = self.link.controller.line == LineUse::Shared;
         for RelaySession { path, .. } in &mut self.sessions {
             // Only its pings show a talker that the site's last relay has failed.
             let is_urgent = has_airtime
                 && path.is_last_of_site
                 && !path.outbox.is_empty()
                 && now - path.last_ping_at >= SUSPICION_TIMEOUT;
-            if path.is_synchronized() && (is_urgent || path.next_ping_at <= now + FRAME_DURATION) {
+            // Regular pings to another site are too rare to show a failure in time.
+            let is_overdue = is_line_shared
+                && !path.outbox.is_empty()
+                && now - path.last_ping_at >= PING_INTERVAL / 2;
+            if path.is_synchronized()
+                && (is_urgent || is_overdue || path.next_ping_at <= now + FRAME_DURATION)
+            {
                 path.request_ping(now);
                 self.next_timeout = path.next_ping_at.min(self.next_timeout);
             }

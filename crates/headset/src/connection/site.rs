@@ -1,11 +1,12 @@
 //! Which site's relays to use: the rendezvous order, fallback, and discovery of the nearest site.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_audio::Cue;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{NodeId, Role, SiteId, Topology};
+use quayvox_routing::{Node, NodeId, Role, SiteId, Topology};
 
 use super::{Connections, RelaySession};
 use crate::outputs::Outputs;
@@ -94,6 +95,30 @@ impl SiteSelector {
         let sites = &self.topology.sites;
         let rotated = sites.range(self.site..).chain(sites.range(..self.site));
         rotated.filter(|(site, _)| **site != self.site).map(|(site, _)| self.rank_relays(*site))
+    }
+
+    /// Returns all relays in order of preference. Draining ones are included, because the headset
+    /// may have missed the end of a drain.
+    pub fn rank_all_relays(&self) -> Vec<&Node> {
+        let draining = self.topology.iter_nodes(Role::Relay).filter(|relay| relay.draining);
+        let (local, remote): (Vec<_>, Vec<_>) = draining.partition(|relay| relay.site == self.site);
+        let ids = (self.ranked_relays.iter().copied())
+            .chain(local.iter().map(|relay| relay.id))
+            .chain(self.iter_other_sites().flatten())
+            .chain(remote.iter().map(|relay| relay.id));
+        ids.map(|id| -> &Node { &self.topology.nodes[&id] }).collect()
+    }
+
+    pub fn find_relay(&self, address: SocketAddr) -> Option<&Node> {
+        let get_key = |address: SocketAddr| (address.ip().to_canonical(), address.port());
+        let mut relays = self.topology.iter_nodes(Role::Relay);
+        relays.find(|relay| get_key(relay.address) == get_key(address))
+    }
+
+    /// Continues the discovery of `site` with the relay that follows `failed_relay`.
+    pub fn queue_next_discovery(&mut self, site: SiteId, failed_relay: NodeId) {
+        let relays = self.rank_relays(site).into_iter();
+        self.discovery_queue.extend(relays.skip_while(|relay| *relay != failed_relay).nth(1));
     }
 
     pub fn rank_serving_relays(&self) -> Vec<NodeId> {

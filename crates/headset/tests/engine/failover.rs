@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use quayvox_headset::{Cue, Event};
-use quayvox_routing::SiteId;
+use quayvox_headset::{Cue, Event, Headset, HeadsetConfig};
+use quayvox_protocol::datagram::{LineProbe, LinkIndex};
+use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
+use quayvox_routing::operation::UpdateNode;
+use quayvox_routing::{HeadsetId, SiteId, UserId};
 
 use crate::testbed::*;
 
@@ -298,6 +301,136 @@ fn a_crash_at_any_phase_loses_no_frame_on_a_lossless_link() {
                 missed_count, 0,
                 "{delay_ms} ms, relay {relay_index}, at {offset_millis} ms"
             );
+        }
+    }
+}
+
+/// Returns how long the listener missed the talker, in a burst during which `inject_fault` runs.
+fn measure_silence_millis(testbed: &mut Testbed, inject_fault: impl FnOnce(&mut Testbed)) -> usize {
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(1000);
+    inject_fault(testbed);
+    testbed.finish_burst(4000);
+    let played = testbed.clients[LISTENER].iter_played().map(|(_, played_at)| played_at);
+    let times = Vec::from_iter(played.chain([testbed.now]));
+    times.windows(2).map(|pair| (pair[1] - pair[0]).as_millis() as usize).max().unwrap()
+}
+
+#[test]
+fn audio_resumes_within_1_s_through_the_only_running_relay() {
+    for relays_per_site in [2, 3, 5] {
+        for running_index in 0..2 * relays_per_site {
+            let mut testbed = Testbed::start_with_relays(2, relays_per_site);
+            testbed.advance_millis(3000);
+            let silence_millis = measure_silence_millis(&mut testbed, |testbed| {
+                let indices = (0..2 * relays_per_site).filter(|index| *index != running_index);
+                indices.for_each(|index| testbed.kill_relay(index));
+            });
+            assert!(
+                silence_millis <= 1000,
+                "{silence_millis} ms with relay {running_index} of 2 x {relays_per_site}"
+            );
+        }
+    }
+}
+
+/// Known issue: the silence lasts about 1.2 s.
+#[test]
+#[should_panic(expected = "ms with relay")]
+fn audio_resumes_within_1_s_when_the_relays_of_a_fallback_fail_too() {
+    for running_index in 3..6 {
+        let mut testbed = Testbed::start_with_relays(2, 3);
+        (0..3).for_each(|index| testbed.kill_relay(index));
+        testbed.advance_millis(11_000);
+        let silence_millis = measure_silence_millis(&mut testbed, |testbed| {
+            let indices = (3..6).filter(|index| *index != running_index);
+            indices.for_each(|index| testbed.kill_relay(index));
+        });
+        assert!(silence_millis <= 1000, "{silence_millis} ms with relay {running_index}");
+    }
+}
+
+#[test]
+fn a_headset_finds_the_only_running_relay_within_1_s_of_a_long_outage() {
+    for (outage_millis, running_index) in [8000, 20_000].into_iter().cycle().zip(0..6) {
+        let mut testbed = Testbed::start_with_relays(1, 3);
+        testbed.set_link_state(0, LinkState::Down);
+        (0..6).filter(|index| *index != running_index).for_each(|index| testbed.kill_relay(index));
+        testbed.advance_millis(outage_millis);
+        testbed.set_link_state(0, LinkState::Up);
+        testbed.advance_millis(1000);
+        assert!(testbed.clients[0].engine.is_link_up(testbed.now), "relay {running_index}");
+    }
+}
+
+#[test]
+fn a_starting_headset_finds_the_only_running_relay_within_1_s() {
+    for running_index in 0..6 {
+        let mut testbed = Testbed::start_with_relays(1, 3);
+        (0..6).filter(|index| *index != running_index).for_each(|index| testbed.kill_relay(index));
+        testbed.restart_client(0);
+        testbed.advance_millis(1000);
+        assert!(testbed.clients[0].engine.is_link_up(testbed.now), "relay {running_index}");
+    }
+}
+
+#[test]
+fn a_headset_that_missed_an_undrain_finds_that_relay_within_1_s() {
+    for running_index in [0, 3] {
+        let mut testbed = Testbed::start(1);
+        let set_draining = |draining| {
+            UpdateNode {
+                node: format!("Relay({running_index})"),
+                draining: Some(draining),
+                ..UpdateNode::default()
+            }
+            .into()
+        };
+        testbed.apply_change([set_draining(true)]);
+        testbed.advance_millis(3000);
+        testbed.set_link_state(0, LinkState::Down);
+        testbed.apply_change([set_draining(false)]);
+        (0..4).filter(|index| *index != running_index).for_each(|index| testbed.kill_relay(index));
+        testbed.advance_millis(1700);
+        testbed.set_link_state(0, LinkState::Up);
+        testbed.advance_millis(1000);
+        assert!(testbed.clients[0].engine.is_link_up(testbed.now), "relay {running_index}");
+    }
+}
+
+#[test]
+fn a_visitor_finds_a_site_with_one_dead_relay() {
+    for dead_index in 2..4 {
+        let mut testbed = Testbed::start(1);
+        testbed.kill_relay(dead_index);
+        testbed.clients[0].site = SiteId(1);
+        testbed.advance_millis(60_000);
+        let status = testbed.clients[0].engine.get_status(testbed.now);
+        assert_eq!((status.site, status.is_fallback), (SiteId(1), false), "relay {dead_index}");
+    }
+}
+
+#[test]
+fn handshakes_use_only_the_link_on_which_a_relay_answers() {
+    let testbed = Testbed::start(1);
+    for working_link in LinkIndex::ALL {
+        let topology = testbed.control.get_state().snapshot.topology.clone();
+        let mut config = HeadsetConfig::new(UserId(1), HeadsetId(1), SiteId(0), topology);
+        config.has_second_link = true;
+        let mut engine = Headset::with_state(config, None, 1, testbed.now);
+        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        for elapsed_millis in (0..9000).step_by(10) {
+            let now = testbed.now + Duration::from_millis(elapsed_millis);
+            engine.handle_timeout(now);
+            while let Some(transmit) = engine.poll_transmit(now, &mut buffer) {
+                let datagram = &buffer[..transmit.length];
+                if engine.select_links(now, datagram) == [working_link] {
+                    let reply = LineProbe { is_reply: true, ..LineProbe::parse(datagram).unwrap() };
+                    engine.handle_datagram(now, transmit.destination, &mut reply.encode());
+                }
+            }
+            let links = engine.select_links(now, &[0xc0; 1200]);
+            assert!(elapsed_millis < 500 || links == [working_link], "at {elapsed_millis} ms");
         }
     }
 }

@@ -36,10 +36,14 @@ impl LineProbe {
     }
 
     pub fn encode(self) -> [u8; HEADER_SIZE] {
+        self.encode_for_link(LinkIndex::First)
+    }
+
+    pub fn encode_for_link(self, link: LinkIndex) -> [u8; HEADER_SIZE] {
         let session = SessionAddress {
             worker: 0,
             index: if self.is_reply { REPLY_INDEX } else { REQUEST_INDEX },
         };
-        Header { link: LinkIndex::First, session, counter: self.token.into() }.encode()
+        Header { link, session, counter: self.token.into() }.encode()
     }
 }

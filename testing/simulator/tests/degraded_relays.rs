@@ -1,0 +1,39 @@
+//! Relays that are dead or lossy must not affect the speech that others can carry.
+
+mod support;
+
+use support::run_scenario;
+
+#[test]
+fn loss_at_one_relays_port_is_repaired_for_all_listeners() {
+    let overrides = [
+        "warm_up_s=5",
+        "duration_s=15",
+        "population.enrolled_users=120",
+        "population.online_users=120",
+        "channel_groups.team.channel_count=50",
+        "channel_groups.team.member_count=120",
+        "channel_groups.team.active_talkers=40",
+        "channel_groups.team.cross_site_percent=40",
+        "channel_groups.dispatch.member_count=4",
+        "network.wifi={delay_median_ms=0.05}",
+        "events=[{at_s=0, action='lossy_relay', site=0, loss_percent=5, for_s=15}]",
+    ];
+    let report = run_scenario("sweep", &overrides);
+    assert!(report.on_time_percent.listener_p1 >= Some(99.0), "{}", report.format_summary());
+}
+
+#[test]
+fn a_fallback_skips_a_dead_site() {
+    let overrides = [
+        "warm_up_s=5",
+        "duration_s=9",
+        "cluster.sites=3",
+        "network.wifi.loss_percent=0",
+        "network.wan={delay_median_ms=15}",
+        "events=[{at_s=0, action='kill_relay', site=1}, {at_s=0, action='kill_relay', site=1}, \
+         {at_s=3, action='kill_relay', site=0}, {at_s=3, action='kill_relay', site=0}]",
+    ];
+    let report = run_scenario("wan-fallback", &overrides);
+    assert!(report.silence_ms.as_ref().unwrap().max <= 1000.0, "{}", report.format_summary());
+}

@@ -1,14 +1,23 @@
-# Searching for a running relay
+# The relay search, and the overload test that it failed
 
-**Found by** independent tests of voice and of devices. A fallback stalls on a dead relay or waits for a stopped one, and a missed
-undrain or a one-way first link blocks reconnection. These four bugs are open.
+**Found by** `overloaded_relays_still_repair_priority_speech`, which fell to 99.17% on seed 2 with
+[the relay search](fallback-stalls-on-dead-relay.md). The search was reverted for that, and is now back unchanged.
 
-**Attempt.** The commit "Search for a running relay while no session answers" probes every known relay while no session answers. It has
-tests and a journal file for each bug. The next commit reverts it, for two reasons:
+**Wrong guess.** We suspected that the search took an overloaded relay for dead. It only redraws the random numbers.
 
-- `overloaded_relays_still_repair_priority_speech` fell to 99.17% on seed 2, against 99.5%. The cause is not traced. An earlier form
-  passed, before `has_undecided_relay` and the lasting `is_relay_dead` mark, so an overloaded relay may be taken for dead. Without
-  the change, seeds 3 and 4 miss that limit too (99.44% and 98.62%), so a comparison needs many seeds.
-- With a stopped relay, one run on busy CPUs still had a gap of 1.68 s.
+**Cause.** At the start of an overload, a relay sends only pongs and priority speech. Ordinary listeners then request each missing frame.
+An `Overloaded` record stopped their NACKs for 100 ms, but the frames that would repeat it were not being sent. Over 10,000 NACKs a second
+kept about 800 datagrams in the sockets for up to 1 s, so priority speech waited there too, and played over 100 ms late.
 
-**Tests.** The four cases are expected failures in `testing/processes`.
+**Fix.** The primary's record holds until its next datagram, for up to 500 ms.
+
+| Priority speech on time, seeds 1 to 24 | Seeds under 99.5% | Worst |
+| --- | --- | --- |
+| No search | 6 | 98.39% |
+| Search | 7 | 97.48% |
+| Search and this fix | 0 | 99.81% |
+
+**Cost and limits.** A listener whose overloaded primary then crashes requests frames only from its standby for up to 500 ms. Priority
+speech is still late in about the first 400 ms of a sudden overload, until each listener has had a pong.
+
+**Tests.** `nacks_do_not_prolong_an_overload_on_any_seed`, in the simulator.

@@ -1,7 +1,10 @@
-//! Relays that are dead or lossy must not affect the speech that others can carry.
+//! Relays that are dead, lossy or overloaded must not affect the speech that others can carry.
 
 mod support;
 
+use quayvox_harness::{Scenario, analyze};
+use quayvox_simulator::simulate_scenario;
+use rayon::prelude::*;
 use support::run_scenario;
 
 #[test]
@@ -36,4 +39,14 @@ fn a_fallback_skips_a_dead_site() {
     ];
     let report = run_scenario("wan-fallback", &overrides);
     assert!(report.silence_ms.as_ref().unwrap().max <= 1000.0, "{}", report.format_summary());
+}
+
+#[test]
+fn nacks_do_not_prolong_an_overload_on_any_seed() {
+    (3..=8).into_par_iter().for_each(|seed| {
+        let scenario = Scenario::parse(include_str!("relay_overload.toml"), &[]).unwrap();
+        let report = analyze(&simulate_scenario(&Scenario { seed, ..scenario }).unwrap());
+        let percent = report.groups[1].on_time_percent.unwrap();
+        assert!(percent >= 99.5, "seed {seed} has {percent}% of priority speech on time");
+    });
 }

@@ -14,6 +14,8 @@ use super::path::Path;
 pub(super) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long one `Record::Overloaded` holds.
 const OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(100);
+/// How much longer it holds while the relay sends nothing else.
+const MAX_OVERLOAD_EXTENSION: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
 pub(crate) struct RelaySession {
@@ -48,6 +50,14 @@ pub(crate) struct RelaySession {
 impl RelaySession {
     pub fn record_overload(&mut self, now: LocalTime) {
         self.overloaded_until = now + OVERLOAD_HOLD_TIME;
+    }
+
+    /// Returns whether the relay sheds this headset's repair. In a deep overload it sends no frames,
+    /// which would repeat the notice, so its silence after a notice prolongs that notice.
+    pub(super) fn is_overloaded(&self, now: LocalTime) -> bool {
+        let is_latest_datagram =
+            self.path.datagram_at + OVERLOAD_HOLD_TIME <= self.overloaded_until;
+        now < self.overloaded_until + MAX_OVERLOAD_EXTENSION * is_latest_datagram.into()
     }
 
     pub(super) fn is_slow(&self) -> bool {

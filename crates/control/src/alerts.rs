@@ -4,12 +4,14 @@ use imbl::OrdMap;
 use quayvox_protocol::access::{Alert, AlertId, OfferTimer};
 use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::NodeId;
+use quayvox_routing::{Change, NodeId, Operation, UserId};
 
-use crate::{AlertLog, AlertRecord, AlertRecords, Command, Control, Request, RequestId};
+use crate::{AlertLog, AlertRecord, AlertRecords, Command, Control, Request, RequestId, State};
 
 /// A greater change between the Unix time and the monotonic clock is a correction of the former.
 const CLOCK_STEP_THRESHOLD_MS: i64 = 2000;
+/// The number of recent changes that are searched for the routes at a press.
+const MAX_SEARCHED_RECORD_COUNT: usize = 10_000;
 
 /// The alerts that a node knows in a later state than its log has. Cloned in constant time.
 #[derive(Clone, Default)]
@@ -58,6 +60,26 @@ impl UnloggedAlerts {
     }
 }
 
+/// Returns the names of the channels that the user `id` had at `time_ms`. An alert from a headset or a
+/// site that was cut off arrives after later changes, which this reverts.
+fn collect_channels_at(state: &State, id: UserId, time_ms: i64) -> Option<Vec<String>> {
+    let mut snapshot = state.snapshot.clone();
+    let records = state.audit.iter().rev().take(MAX_SEARCHED_RECORD_COUNT);
+    for record in records.take_while(|record| record.time_ms > time_ms) {
+        let inverse = record.inverse.as_ref().and_then(|bytes| Change::decode(bytes).ok());
+        let is_sender = |name| snapshot.find_user(name).is_some_and(|user| user.id == id);
+        if let Some(inverse) = &inverse
+            && inverse.operations.iter().filter_map(Operation::get_user_name).any(is_sender)
+            && let Ok(applied) = snapshot.apply_change(inverse)
+            && applied.snapshot.users.contains_key(&id)
+        {
+            snapshot = applied.snapshot;
+        }
+    }
+    let channels = snapshot.iter_user_channels(snapshot.users.get(&id)?);
+    Some(channels.map(|channel| channel.name.to_string()).collect())
+}
+
 /// The shell passes it each relay message and response, and calls `synchronize` after any input.
 /// Each `time_ms` is the Unix time.
 pub struct AlertRecorder {
@@ -100,7 +122,9 @@ impl AlertRecorder {
     ) {
         let log = &control.get_state().alerts;
         let answers: Vec<_> = match message {
-            RelayToControl::Alert(alert) => Vec::from_iter(self.merge_offer(log, time_ms, alert)),
+            RelayToControl::Alert(alert) => {
+                Vec::from_iter(self.merge_offer(control.get_state(), time_ms, alert))
+            }
             // The relay has just connected.
             RelayToControl::Sessions(reports) if reports.is_complete => {
                 let records = log.iter_open_records().chain(self.unlogged.iter_records());
@@ -112,10 +136,17 @@ impl AlertRecorder {
     }
 
     /// Returns this node's state of the alert, if it is later than `offer`.
-    fn merge_offer(&mut self, log: &AlertLog, time_ms: i64, offer: &Alert) -> Option<Alert> {
-        let offered = AlertRecord::new(time_ms, offer.clone());
-        let record = match self.unlogged.find_record(log, offer.id) {
-            None => offered,
+    fn merge_offer(&mut self, state: &State, time_ms: i64, offer: &Alert) -> Option<Alert> {
+        let mut offered = AlertRecord::new(time_ms, offer.clone());
+        let record = match self.unlogged.find_record(&state.alerts, offer.id) {
+            None => {
+                if let Some(names) =
+                    collect_channels_at(state, UserId(offer.id.user), offered.raised_at_ms)
+                {
+                    offered.channels.get_or_insert_default().names = names;
+                }
+                offered
+            }
             Some(known) if offer.corrects_times(&known.build_message(time_ms)) => {
                 let is_acknowledgement = known.alert.is_open() && !offer.is_open();
                 let mut record = known.correct_times(&offered);
@@ -151,7 +182,11 @@ impl AlertRecorder {
         let known = self.unlogged.find_record(&control.get_state().alerts, id);
         let Some(known) = known.filter(|record| record.alert.is_open()) else { return };
         let alert = known.build_message(time_ms).into_acknowledged(name);
-        self.unlogged.unconfirmed.insert(id, AlertRecord::new(time_ms, alert.clone()));
+        let record = AlertRecord {
+            channels: known.channels.clone(),
+            ..AlertRecord::new(time_ms, alert.clone())
+        };
+        self.unlogged.unconfirmed.insert(id, record);
         self.needs_commit = true;
         control.publish_alert(alert);
     }

@@ -247,6 +247,8 @@ pub struct ChangeCommand {
     /// The ids of the channels with a loss that were not in use when `change` was checked.
     #[prost(uint32, repeated, tag = 17)]
     pub idle_channels: Vec<u32>,
+    #[prost(message, optional, tag = 18)]
+    pub roster_scope: Option<crate::RosterScope>,
 }
 
 /// Which changes to a named user, after `base_version`, are conflicts.

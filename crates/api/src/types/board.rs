@@ -103,7 +103,8 @@ pub struct Alert {
     pub user_name: String,
     /// Where the headset is.
     pub site: String,
-    /// The sender's current channels, while the alert is open.
+    /// The sender's channels at the press. An alert that release 0.2.0 logged has the current ones
+    /// while it is open, and then none.
     pub channels: Vec<String>,
     /// When the button was pressed.
     #[schema(value_type = String, format = DateTime)]

@@ -44,6 +44,10 @@ pub struct Schedule {
     #[serde(default)]
     pub sites: Vec<String>,
     pub state: ScheduleState,
+    /// When it applied or failed. That is later than `at` after an outage or a suspension.
+    #[serde(default)]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub ran_at: Option<Timestamp>,
     pub version: Option<Version>,
     /// The operations that needed confirmation, and would still alter something.
     pub held_back: Vec<Operation>,

@@ -35,7 +35,10 @@ pub fn collect_alerts(state: &NodeState, since: Option<Timestamp>) -> Vec<Alert>
             user,
             user_name: alert.user_name.clone(),
             site: state.get_site_name(session.map_or(SiteId(alert.site), |session| session.site)),
-            channels: channels.map(|channel| channel.name.to_string()).collect(),
+            channels: match &record.channels {
+                Some(stored) => stored.names.clone(),
+                None => channels.map(|channel| channel.name.to_string()).collect(),
+            },
             raised_at: convert_time(record.raised_at_ms),
             acknowledged_by: alert.acknowledged_by.clone(),
             acknowledged_at: record.get_acknowledgement_time_ms().map(convert_time),

@@ -237,6 +237,7 @@ fn describe_schedule(state: &NodeState, schedule: &ScheduledChange) -> Schedule 
             Some(result) if result.error.is_some() => ScheduleState::Failed,
             Some(_) => ScheduleState::Applied,
         },
+        ran_at: result.map(|result| to_timestamp(result.time_ms)),
         version: result.and_then(|result| result.version).map(Version),
         held_back_descriptions: held_back.iter().map(describe_operation).collect(),
         held_back,

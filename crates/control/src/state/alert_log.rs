@@ -21,6 +21,15 @@ pub struct AlertRecord {
     /// Its times replace later ones in the log. Only a request has it, from rules version 3.
     #[prost(bool, tag = 3)]
     pub is_correction: bool,
+    /// The sender's channels at the press. The log has none below rules version 3.
+    #[prost(message, optional, tag = 10)]
+    pub channels: Option<ChannelNames>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct ChannelNames {
+    #[prost(string, repeated, tag = 1)]
+    pub names: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -50,7 +59,7 @@ impl AlertRecord {
             later_sites: Vec::new(),
             ..alert
         };
-        Self { raised_at_ms, alert, is_correction: false }
+        Self { raised_at_ms, alert, is_correction: false, channels: None }
     }
 
     pub fn build_message(&self, time_ms: i64) -> Alert {
@@ -74,7 +83,7 @@ impl AlertRecord {
             is_logged: other.alert.is_logged,
             ..self.alert.clone()
         };
-        Self { alert, ..*self }
+        Self { alert, ..self.clone() }
     }
 
     /// Returns this record with each time that `other` has earlier.
@@ -84,7 +93,11 @@ impl AlertRecord {
         let records = [self, other].into_iter().filter(is_same);
         let time_ms = records.filter_map(Self::get_acknowledgement_time_ms).min();
         let response_time_ms = time_ms.map_or(0, |time_ms| (time_ms - raised_at_ms) as u64);
-        Self { alert: Alert { response_time_ms, ..self.alert.clone() }, raised_at_ms, ..*self }
+        Self {
+            alert: Alert { response_time_ms, ..self.alert.clone() },
+            raised_at_ms,
+            ..self.clone()
+        }
     }
 }
 

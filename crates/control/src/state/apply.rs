@@ -90,7 +90,7 @@ impl State {
         let (next_version, previous_principals) = (version.0 + 1, self.principals.clone());
         let Self { snapshot, principals, sessions, enrolments, schedules, .. } = self;
         let mut is_revocation = false;
-        let summary = match command {
+        let mut summary = match command {
             Command::Change(command) => return self.execute_change(request, command),
             Command::RedeemEnrolmentToken(redemption) => {
                 return self.redeem_token(request, redemption);
@@ -116,8 +116,11 @@ impl State {
             Command::Restore(restore) => return self.restore_backup(request, restore),
             Command::RecordAlerts(AlertRecords { records }) => {
                 let events = records.iter().flat_map(|record| {
-                    let is_correction = record.is_correction && request.has_version_3_rules();
-                    self.alerts.merge_record(&AlertRecord { is_correction, ..record.clone() })
+                    let mut record = record.clone();
+                    if !request.has_version_3_rules() {
+                        (record.is_correction, record.channels) = (false, None);
+                    }
+                    self.alerts.merge_record(&record)
                 });
                 for AlertEvent { actor, time_ms, summary } in events {
                     let request = Request { actor, time_ms, ..Request::default() };
@@ -176,6 +179,9 @@ impl State {
             Command::KeepScheduled(id) => schedules.keep_schedule(request, id, principals)?,
             Command::LogAdministration(summary) => summary.clone(),
         };
+        if request.has_version_3_rules() {
+            summary.extend(principals.describe_new_sites(&previous_principals, &snapshot.topology));
+        }
         if *principals != previous_principals && previous_principals.check_edit(principals)? {
             is_revocation = true;
             if request.has_format_3_rules() {
@@ -344,6 +350,13 @@ impl State {
             }
             _ => None,
         };
+        let roster_scope = match &request.command {
+            Some(
+                Command::Change(command)
+                | Command::RunScheduled(ScheduledRun { change: Some(command), .. }),
+            ) if request.has_version_3_rules() => command.roster_scope,
+            _ => None,
+        };
         self.snapshot = applied.snapshot;
         self.audit.push_record(AuditRecord {
             delta: applied.delta,
@@ -353,6 +366,7 @@ impl State {
             time_ms: request.time_ms,
             inverse,
             undone_version,
+            roster_scope,
         });
     }
 

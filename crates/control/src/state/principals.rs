@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
-use quayvox_routing::{MAX_NAME_LENGTH, fold_name};
+use imbl::ordmap::DiffItem;
+use quayvox_routing::{MAX_NAME_LENGTH, SiteId, Topology, fold_name};
 
 use super::validation::{check_limit, reject_as_invalid, reject_as_missing};
 use crate::*;
@@ -80,6 +81,33 @@ impl Principals {
         let tokens = self.tokens.values().filter(|token| token.expires_at_ms.is_none());
         let account_roles = self.accounts.values().map(|account| account.role());
         account_roles.chain(tokens.map(|token| token.role())).any(|role| role == AccessRole::Admin)
+    }
+
+    /// Returns a suffix for the summary of an edit that has set or removed a site limit.
+    pub(super) fn describe_new_sites(
+        &self,
+        previous: &Self,
+        topology: &Topology,
+    ) -> Option<String> {
+        let accounts = previous.accounts.diff(&self.accounts).filter_map(|item| match item {
+            DiffItem::Add(_, new) if !new.sites.is_empty() => Some(&new.sites),
+            DiffItem::Update { old, new } if old.1.sites != new.1.sites => Some(&new.1.sites),
+            _ => None,
+        });
+        let tokens = previous.tokens.diff(&self.tokens).filter_map(|item| match item {
+            DiffItem::Add(_, new) if !new.sites.is_empty() => Some(&new.sites),
+            _ => None,
+        });
+        let names = Vec::from_iter(accounts.chain(tokens).next()?.iter().map(|id| {
+            topology
+                .sites
+                .get(&SiteId(*id))
+                .map_or(id.to_string(), |site| format!("{:?}", site.name))
+        }));
+        Some(match names.is_empty() {
+            true => ", for all sites".into(),
+            false => format!(", limited to {}", names.join(", ")),
+        })
     }
 
     pub(super) fn put_account(

@@ -192,6 +192,18 @@ pub struct AuditRecord {
     /// The version that this change undoes. It is always `None` below rules version 3.
     #[prost(uint64, optional, tag = 7)]
     pub undone_version: Option<u64>,
+    /// Set if the change is a roster. It is always `None` below rules version 3.
+    #[prost(message, optional, tag = 12)]
+    pub roster_scope: Option<RosterScope>,
+}
+
+/// The memberships that a roster states in full for each of its users, also where they stay as they are.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct RosterScope {
+    #[prost(bool, tag = 1)]
+    pub sets_talk_channels: bool,
+    #[prost(bool, tag = 2)]
+    pub sets_listen_channels: bool,
 }
 
 impl AuditRecord {

@@ -13,7 +13,7 @@ Rows were grouped by sender alone. The voice bar showed every emergency channel,
 
 An acknowledged row holds the alerts of one acknowledgement, and the voice bar says "Acknowledged".
 
-Still open: an alert does not store the channel where it was raised.
+The channel of a row is in [emergency-channel-follows-sender](emergency-channel-follows-sender.md).
 
 ## Tests
 

@@ -16,7 +16,8 @@ repetition.
 
 ## Alternatives and cost
 
-The unit is signed out between the two versions. If the late reply is lost, or the repetition fails, the holder hears
+The unit is signed out between the two versions. A lost reply is in [lost-sign-out-reply-overrides-badge](lost-sign-out-reply-overrides-badge.md).
+If the repetition fails, the holder hears
 `signed_out` and must present her badge again.
 
 ## Tests

@@ -16,7 +16,8 @@ needs the control group.
 
 ## Alternatives and cost
 
-A unit that has not yet received that view still takes the badge for its holder's.
+A unit that has not yet received that view still takes the badge for its holder's, and locks when the view arrives: see
+[offline-device-keeps-reassigned-badge](offline-device-keeps-reassigned-badge.md).
 
 ## Tests
 

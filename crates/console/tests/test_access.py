@@ -200,3 +200,11 @@ def test_unused_enrolment_token_is_listed_and_revoked(console, cluster, crew):
     console.click_button("Confirm")
     expect(row).to_have_count(0)
     assert crew.talker not in [token["user"] for token in cluster.call_api("/v1/enrolment-tokens")]
+
+
+def test_the_administration_log_names_a_change_of_sites(cluster, crew):
+    name = f"desk{crew.suffix}"
+    account = {"name": name, "role": "dispatcher", "password": "correct-horse"}
+    cluster.call_api("/v1/accounts/create", account)
+    cluster.run_ctl("account", "update", name, "--site=site-1")
+    assert "site-1" in cluster.capture_ctl_output("audit", "--administration", f"--search={name}")

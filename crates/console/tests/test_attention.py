@@ -169,3 +169,14 @@ def test_an_acknowledged_row_holds_one_acknowledgement(console, crew, talker):
         wait_until(lambda count=count: len(talker.find_events("emergency_acknowledged")) == count)
     row = console.page.locator(".alerts .banner", has_text=f"{crew.talker}: acknowledged")
     assert "pressed 2 times" not in row.inner_text()
+
+
+def test_an_emergency_keeps_the_channel_where_it_was_raised(console, cluster, crew, talker):
+    row = console.page.locator(".alerts .banner", has_text=crew.talker)
+    talker.send_command("emergency")
+    row.wait_for()
+    cluster.run_ctl("move", crew.talker, f"--from={crew.channel}", f"--to={crew.other_channel}")
+    expect(console.find_member(crew.other_channel, crew.talker)).to_be_visible()
+    assert crew.channel in row.inner_text()
+    console.click_button("Acknowledge")
+    assert crew.channel in row.filter(has_text="acknowledged by").inner_text()

@@ -192,9 +192,13 @@ def test_a_patch_contains_each_confirmed_channel(console, cluster, crew, has_lef
     console.find_region(crew.channel).get_by_role("button", name="Patch").click()
     console.submit_dialog(name=crew.other_channel)
     expect(console.dialog.get_by_role("heading")).to_contain_text(yard)
-    if has_left:
+
+    def remove_channel_first(route):
         cluster.apply_operations({"op": "remove_patch", "channel": yard})
-        expect(console.page.locator(".badge.patch")).to_have_count(0)
+        route.continue_()
+
+    if has_left:
+        console.page.route("**/v1/changes", remove_channel_first)
     console.click_button("Patch all")
     expect(console.last_change).to_contain_text("Patch")
     expect(console.last_change).not_to_contain_text("Sending")

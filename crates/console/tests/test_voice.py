@@ -407,3 +407,15 @@ def test_voice_returns_promptly_after_repeated_outages(cluster, voice, relays):
         while not voice.get_status()["is_link_up"]:
             assert time.monotonic() - healed_at < 10
             voice.page.wait_for_timeout(200)
+
+
+def test_a_page_that_was_suspended_alarms_until_it_is_acknowledged(voice, voice_browser):
+    session = voice_browser.new_browser_cdp_session()
+    processes = session.send("SystemInfo.getProcessInfo")["processInfo"]
+    with pause_processes(*(item["id"] for item in processes if item["type"] == "renderer")):
+        time.sleep(6)
+    banner = voice.page.locator(".voice-alarm").first
+    expect(banner).to_contain_text("page was suspended")
+    banner.get_by_role("button", name="Silence").press("Enter")
+    expect(banner).to_be_hidden()
+    assert voice.page.evaluate("navigator.locks.query().then(({ held }) => held.length)") == 1

@@ -28,6 +28,7 @@ import { Poller } from "./poller.js";
 import { schedulePoller } from "./schedules.js";
 import { subscribeTo } from "./store.js";
 import { followStream } from "./stream.js";
+import { holdPageLock } from "./suspension.js";
 import { createVoiceBar, createVoicePage } from "./voice/panel.js";
 
 /** @type {Record<string, (signal: AbortSignal) => HTMLElement[]>} */
@@ -155,6 +156,7 @@ async function startSession(token) {
   // A version of the previous lineage is no precondition in the new one.
   subscribeTo("lineage", () => rebuildFrame("The routes were restored from a backup."));
   document.addEventListener("keydown", handleUndoKey);
+  holdPageLock();
   followStream();
   schedulePoller.refreshData();
   new Poller({ fetchData: () => getPrincipal(token), renderData: applyRights }).refreshData();

@@ -26,12 +26,15 @@ import { publishUpdate, store, subscribeTo } from "./store.js";
  * @property {string} actor
  * @property {string[]} sites
  * @property {"pending" | "suspended" | "applied" | "failed"} state
+ * @property {string | null} [ran_at]
  * @property {string[]} held_back_descriptions
  * @property {string[]} skipped
  * @property {string | null} error
  */
 
 const STATE_TONES = { pending: "accent", suspended: "warning", applied: "success", failed: "danger" };
+/** A run that starts later than this after its due time is shown with both times. */
+const LATE_RUN_THRESHOLD_MS = 2000;
 
 let isLoaded = false;
 
@@ -95,8 +98,14 @@ function createActions({ id, description, actor, sites, state, held_back_descrip
 }
 
 /** @param {Schedule} schedule */
+const createTimeCell = ({ at, ran_at }) =>
+  ran_at && Date.parse(ran_at) - Date.parse(at) > LATE_RUN_THRESHOLD_MS
+    ? createElement("div", {}, createTime(ran_at), createElement("p", "secondary", "Due ", createTime(at)))
+    : createTime(at);
+
+/** @param {Schedule} schedule */
 const createCells = (schedule) => [
-  createTime(schedule.at),
+  createTimeCell(schedule),
   createElement(
     "div",
     {},

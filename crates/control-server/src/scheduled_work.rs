@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use quayvox_control::ScheduledChange;
+use quayvox_control::{RosterScope, ScheduledChange};
 use quayvox_roster::{PlanOptions, Roster};
 use quayvox_routing::*;
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,11 @@ impl ScheduledWork {
             Self::Roster(roster, _) => roster.describe_rows(),
         }
     }
+}
+
+pub fn get_roster_scope(roster: &Roster) -> RosterScope {
+    let &Roster { sets_talk_channels, sets_listen_channels, .. } = roster;
+    RosterScope { sets_talk_channels, sets_listen_channels }
 }
 
 /// Returns [`NameIds::replacing_schedules`] for each name that the batches due by `due_at_ms` free,

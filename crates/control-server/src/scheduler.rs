@@ -14,7 +14,7 @@ use quayvox_routing::{Change, Role};
 
 use crate::Server;
 use crate::analysis::safety::SafetyRisks;
-use crate::scheduled_work::{RunReport, ScheduledWork, encode_json};
+use crate::scheduled_work::{RunReport, ScheduledWork, encode_json, get_roster_scope};
 use crate::state::NodeState;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -81,9 +81,11 @@ fn find_next_due<'a>(server: &Server, state: &'a NodeState) -> Option<&'a Arc<Sc
 fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<ScheduledRun> {
     let snapshot = &state.snapshot;
     let (work, mut skipped) = ScheduledWork::load(schedule, state)?;
+    let mut roster_scope = None;
     let (operations, conflict_rule) = match work {
         ScheduledWork::Operations(operations) => (operations, ConflictRule::SameMembership),
         ScheduledWork::Roster(roster, options) => {
+            roster_scope = Some(get_roster_scope(&roster));
             let limit = SiteLimit { actor: &schedule.actor, sites: &schedule.sites };
             let (plan, omitted_rows) = roster.plan_valid_rows(snapshot, options, |operation| {
                 limit.check_operation(snapshot, operation).map_err(|error| error.message)
@@ -120,6 +122,7 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
     run.change = (!change.operations.is_empty()).then(|| ChangeCommand {
         base_version: Some(snapshot.revision.version.0),
         conflict_rule: conflict_rule.into(),
+        roster_scope,
         ..command
     });
     Ok(ScheduledRun { report: encode_json(&report), ..run })

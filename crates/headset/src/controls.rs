@@ -8,6 +8,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, UserId};
 use rand::RngExt;
 
+use crate::device_lock::CONTACT_CHECK;
 use crate::talk::Diversion;
 use crate::{CallState, Event, Headset, TalkError, TalkMode};
 
@@ -280,7 +281,14 @@ impl Headset {
             self.record_activity(now);
         }
         let holder = self.views.applied.as_ref().and_then(|view| self.lock.get_wearer(view));
+        if holder.is_some() {
+            self.lock.require_contact_check(self.wearer.is_none() || !self.is_link_up(now));
+        }
         if self.wearer.is_some() && holder.is_some() {
+            if !self.requests.has_request(RequestKind::EndCall) {
+                self.requests.push_request(now, self.rng.random(), CONTACT_CHECK);
+            }
+            self.update_routes(now);
             self.outputs.emit_event(Event::HolderChanged { user: holder });
             self.outputs.play_cue(Cue::SignedIn);
             return Ok(());
@@ -314,6 +322,13 @@ impl Headset {
     fn end_activities(&mut self, now: LocalTime) {
         if self.wearer.is_some() {
             self.announce_sign_out(now, self.is_talking());
+        }
+        let has_own_headset =
+            self.views.applied.as_ref().is_some_and(|view| !view.user.headsets.is_empty());
+        if has_own_headset && !self.transmitter.get_diversion().is_some_and(Diversion::is_call) {
+            // The holder may have the call on a personal headset.
+            self.divert_talk(None);
+            return self.update_routes(now);
         }
         self.end_conversations(now);
     }

@@ -13,6 +13,8 @@ use crate::requests::RequestResult;
 const DIGEST_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(256).unwrap();
 /// Stands for the badge of a holder whom an operator has signed in, or has given a new badge.
 const OPERATOR_DIGEST: [u8; 1] = [0];
+/// A request that changes nothing, because no call has this id. Only a majority can reject it.
+pub(crate) const CONTACT_CHECK: RequestAction = RequestAction::EndCall(0);
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct LockRecord {
@@ -38,6 +40,10 @@ pub(crate) struct LockRecord {
     /// `User::badge_serial` of the last view.
     #[prost(uint32, optional, tag = 8)]
     badge_serial: Option<u32>,
+    /// The replies to `CONTACT_CHECK` that must arrive before the last badge counts as the holder's.
+    /// Until then, the view that accepted it may have lacked a change of that badge.
+    #[prost(uint32, tag = 9)]
+    pending_check_count: u32,
 }
 
 impl LockRecord {
@@ -51,11 +57,12 @@ pub(crate) struct DeviceLock {
     /// The subject of the certificate.
     device: UserId,
     record: LockRecord,
+    pub was_locked_since_pong: bool,
 }
 
 impl DeviceLock {
     pub fn new(device: UserId, record: &LockRecord) -> Self {
-        Self { device, record: record.clone() }
+        Self { device, record: record.clone(), was_locked_since_pong: false }
     }
 
     pub fn get_record(&self) -> &LockRecord {
@@ -116,6 +123,25 @@ impl DeviceLock {
         self.record.has_signed_out &= self.record.last_digest != self.record.accepted_digest;
     }
 
+    /// Records that the last badge was accepted with no reply. After an outage, the first reply can
+    /// precede the view.
+    pub fn require_contact_check(&mut self, has_outage: bool) {
+        self.record.pending_check_count =
+            self.record.pending_check_count.max(1 + u32::from(has_outage));
+    }
+
+    pub fn needs_contact_check(&self) -> bool {
+        self.record.pending_check_count > 0
+    }
+
+    pub fn record_contact_check(&mut self, result: &RequestResult) {
+        match result {
+            _ if !self.needs_contact_check() => {}
+            RequestResult::Rejected(_) => self.record.pending_check_count -= 1,
+            _ => self.require_contact_check(true),
+        }
+    }
+
     pub fn is_accepted_badge(&self, badge: &str) -> bool {
         self.compute_digest(badge) == self.record.accepted_digest
     }
@@ -145,15 +171,18 @@ impl DeviceLock {
             (self.record.accepted_digest, self.record.accepted_version) = (digest, version.0);
             // Each earlier request now conflicts.
             self.record.unresolved_count = is_signing_in.into();
+            self.record.pending_check_count = 0;
         } else if is_sign_in && matches!(result, RequestResult::Rejected(_)) {
             self.record.unresolved_count = self.record.unresolved_count.saturating_sub(1);
         }
     }
 
-    /// The badge may now be another person's. Its former owner stays signed in.
+    /// The badge may now be another person's. Its former owner stays signed in, unless that person
+    /// may already have presented it.
     fn invalidate_accepted_badge(&mut self) {
         let record = &mut self.record;
-        if record.last_digest == record.accepted_digest {
+        let is_checked = std::mem::take(&mut record.pending_check_count) == 0;
+        if is_checked && record.last_digest == record.accepted_digest {
             record.last_digest = OPERATOR_DIGEST.into();
         }
         record.accepted_digest = OPERATOR_DIGEST.into();
@@ -187,7 +216,7 @@ impl DeviceLock {
             // A restore from backup has brought back an earlier holder.
             record.accepted_version = 0;
         }
-        record.applied_version = version.0;
+        (record.applied_version, record.pending_check_count) = (version.0, 0);
         record.has_signed_out = record.last_digest.is_empty();
         if !is_signing_in {
             // Each earlier request now conflicts.

@@ -34,6 +34,15 @@ pub struct CallStatus {
     pub has_talk_button: bool,
 }
 
+/// Returns the call of `previous` and that of `view`, if the latter continues the former between the
+/// same parties. The control group gives a call a new id when a party's pooled device changes holder.
+pub(crate) fn find_continuation(previous: &View, view: &View) -> Option<[ChannelId; 2]> {
+    let (old, new) = (previous.call.as_ref()?, view.call.as_ref()?);
+    // Only a continuation is answered in the version that starts it.
+    let is_unchanged = new.speakers.values().all(|speaker| speaker.speak_since == new.changed_at);
+    (old.id != new.id && old.call == new.call && is_unchanged).then_some([old.id, new.id])
+}
+
 #[derive(Default)]
 pub(crate) struct PrivateCall {
     status: Option<CallStatus>,

@@ -9,10 +9,12 @@ use quayvox_protocol::access::{
 };
 use quayvox_protocol::datagram::StreamId;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, UserId, UserKind, Version, View};
+use quayvox_routing::{ChannelId, Route, UserId, UserKind, Verdict, Version, View};
 use rand::RngExt;
 
+use crate::device_lock::CONTACT_CHECK;
 use crate::own_rights::decode_view;
+use crate::private_call::find_continuation;
 use crate::requests::RequestResult;
 use crate::routes::{remove_all_routes, remove_call};
 use crate::safety::Supervision;
@@ -30,6 +32,14 @@ impl Headset {
         self.emergencies.is_personal = !self.lock.is_pooled(&view);
         if self.lock.apply_view(&view, self.requests.has_request(RequestKind::SignIn)) {
             self.clear_holder_state(now, previous.as_deref(), &view);
+        }
+        // A call that still rings may be a new one.
+        if let Some([old, new]) =
+            previous.as_ref().and_then(|previous| find_continuation(previous, &view))
+            && self.store.get_record().left_call == Some(old.0)
+            && view.call.as_ref().and_then(|slice| slice.call).is_some_and(|call| call.is_answered)
+        {
+            self.leave_call(now, new);
         }
         let (was_talking, previous_wearer) = (self.is_talking(), self.wearer);
         self.apply_routes(now, &view, true);
@@ -105,6 +115,15 @@ impl Headset {
                 self.outputs.emit_event(Event::RoutesChanged(routes.clone()));
             }
             let (transmitter, mut context) = self.borrow_transmitter();
+            if let Some([old, new]) =
+                previous.as_ref().and_then(|previous| find_continuation(previous, &routes))
+                && transmitter.get_diversion() == Some(Diversion::Channel(old))
+                && !has_new_wearer
+                && (routes.call.as_ref().and_then(|slice| slice.call))
+                    .is_some_and(|call| call.is_answered || call.caller == routes.user.id)
+            {
+                transmitter.set_diversion(Some(Diversion::Channel(new)), &mut context);
+            }
             transmitter.apply_routes(previous.as_deref(), view, &mut context);
             if has_new_wearer {
                 self.announce_wearer(now, view);
@@ -116,8 +135,15 @@ impl Headset {
         self.send_requests(now);
     }
 
+    /// Returns whether only the lock keeps the device from playing `route`.
+    pub(crate) fn is_locked_out_of(&self, route: &Route) -> bool {
+        let view = self.views.applied.as_ref();
+        self.wearer.is_none() && view.is_some_and(|view| view.check_gate(route) == Verdict::Pass)
+    }
+
     fn report_lock(&mut self, view: &View) {
         let is_locked = self.wearer.is_none() && self.lock.has_current_holder(view);
+        self.lock.was_locked_since_pong |= self.wearer.is_none();
         let edit = |details: &mut DeviceDetails| details.is_locked = is_locked;
         if let Some(message) = self.device_reports.edit_details(edit) {
             self.connections.broadcast_message(message, &mut self.outputs);
@@ -243,12 +269,18 @@ impl Headset {
 
     pub(crate) fn send_requests(&mut self, now: LocalTime) {
         let view = self.views.applied.as_deref();
+        if view.is_some_and(|view| view.user.kind == UserKind::Device) {
+            self.requests.query_sign_out(now);
+        }
         if self.requests.may_reconcile(now)
             && let Some(view) = view
         {
             let left_call = self.find_left_call();
             let sign_out = self.lock.needs_sign_out(view).then_some(RequestAction::SignOut(()));
-            if let Some(action) = sign_out.or(left_call.map(|id| RequestAction::EndCall(id.0))) {
+            let check = self.lock.needs_contact_check().then_some(CONTACT_CHECK);
+            if let Some(action) =
+                sign_out.or(left_call.map(|id| RequestAction::EndCall(id.0))).or(check)
+            {
                 self.requests.push_request(now, self.rng.random(), action);
             }
         }
@@ -268,6 +300,9 @@ impl Headset {
         self.lock.record_result(&action, &result, self.requests.has_request(RequestKind::SignIn));
         let kind = action.get_kind();
         let is_latest = !self.requests.has_request(kind);
+        if is_latest && action == CONTACT_CHECK {
+            self.lock.record_contact_check(&result);
+        }
         let is_calling = is_latest && self.transmitter.get_diversion() == Some(Diversion::Pending);
         let is_unconfirmed = matches!(result, RequestResult::Unconfirmed(_));
         match (kind, result) {

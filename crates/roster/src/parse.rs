@@ -57,8 +57,8 @@ pub enum ParseRosterError {
 pub struct Roster {
     pub(crate) entries: Vec<Entry>,
     /// A file with no column of a kind leaves the memberships of that kind unchanged.
-    pub(crate) sets_talk_channels: bool,
-    pub(crate) sets_listen_channels: bool,
+    pub sets_talk_channels: bool,
+    pub sets_listen_channels: bool,
     pub(crate) ignored_columns: Vec<String>,
     #[serde(default)]
     pub(crate) hidden_columns: Vec<String>,

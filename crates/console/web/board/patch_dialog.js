@@ -71,8 +71,7 @@ export function showPatchDialog(channel) {
     const { names, description } = describeNewPatch(channel, other);
     const text = `This extends a patch. All of these will hear each other: ${[channel.name, ...names].join(", ")}.`;
     if (names.length > 1 && !(await showConfirmation(description.summary, text, "Patch all"))) return;
-    const operation = { op: "add_patch", channels: [channel.name, other.name] };
-    // A channel may have left the patch during the confirmation, which is not a conflict.
-    return submitFromDialog(describeNewPatch(channel, other).description, [operation]);
+    // It is a conflict if a named channel has left its patch meanwhile.
+    return submitFromDialog(description, [{ op: "add_patch", channels: [channel.name, ...names] }]);
   });
 }

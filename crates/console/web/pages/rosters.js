@@ -94,7 +94,12 @@ function createImportPanel() {
     const applyButton = createButton("Apply now", () => applyRoster(false), "primary");
     const scheduleButton = createButton("Schedule", () =>
       showScheduleDialog(file.name, (query) =>
-        sendRoster("schedule", { ...query, time_zone: TIME_ZONE, file_name: file.name }),
+        sendRoster("schedule", {
+          ...query,
+          base_version: preview.version,
+          time_zone: TIME_ZONE,
+          file_name: file.name,
+        }),
       ).then((isScheduled) => isScheduled && result.replaceChildren()),
     );
     applyButton.disabled = preview.changes.length === 0;
@@ -124,7 +129,8 @@ function showScheduleDialog(fileName, sendSchedule) {
   /** Repeating the request settles its outcome, and returns the id to cancel. */
   async function cancelUnresolved() {
     const schedule = await sendSchedule({ ...unresolved }).catch((error) => {
-      if (!error.committed && !["invalid", "confirmation_required"].includes(error.code)) throw error;
+      if (!error.committed && !["invalid", "conflict", "confirmation_required"].includes(error.code))
+        throw error;
     });
     if (schedule) await postJson("/v1/schedules/cancel", { id: schedule.id });
     unresolved = undefined;

@@ -24,7 +24,8 @@ export function findAlarm() {
   const problem = findProblem();
   if (problem) return isStarting() ? undefined : problem;
   const names = voice.client?.status?.lost_members.join(", ");
-  return names ? { title: "Contact lost", cause: `speech does not pass to or from ${names}` } : undefined;
+  if (names) return { title: "Contact lost", cause: `speech does not pass to or from ${names}` };
+  return voice.suspension ? { title: "Speech may have been missed", cause: voice.suspension } : undefined;
 }
 
 /** @param {AbortSignal} signal */
@@ -33,6 +34,7 @@ export function createAlarmBanner(signal) {
   const takeOverButton = createButton("Use this tab", startVoice);
   const silenceButton = createButton("Silence", () => {
     silencedCause = findAlarm()?.cause ?? "";
+    if (silencedCause === voice.suspension) voice.suspension = "";
     sendCommand("acknowledge");
   });
   const properties = { className: "voice-alarm alert", role: "alert", hidden: true };

@@ -1,7 +1,8 @@
 // The page's end of the headset: it starts the Worker, supplies its certificate, and holds its status.
 
 import { ApiError, canChange, getJson, getToken, moveSession, postJson, server } from "../api.js";
-import { formatError, showToast } from "../dom.js";
+import { formatError, formatShortTime, showToast } from "../dom.js";
+import { updateScreenLock } from "../suspension.js";
 import { startInterval, startTimeout } from "../timers.js";
 import { HAS_VOICE_MODULE } from "./build.js";
 import { AudioDevices } from "./devices.js";
@@ -16,6 +17,8 @@ const RETRY_INTERVAL_MS = 1000;
 const START_TIMEOUT_MS = 5000;
 /** The Worker has failed if it misses this many checks. Counting checks excuses a page that was suspended. */
 const MAX_MISSED_CHECK_COUNT = 3;
+/** A longer interval between the ticks of the Worker is a suspension. */
+const MAX_TICK_INTERVAL_MS = 5000;
 const DEPARTURE_DELAY_MS = 200;
 const WORKER_CHECK_INTERVAL_MS = 500;
 
@@ -93,6 +96,8 @@ class WorkerClient {
         return this.#renewGrant();
       case "tick":
         this.missedCheckCount = 0;
+        if (message.intervalMs > MAX_TICK_INTERVAL_MS)
+          voice.suspension = `this page was suspended for ${Math.round(message.intervalMs / 1000)} s, until ${formatShortTime(Date.now())}. Keep it visible and the screen unlocked`;
         this.devices.repairDevices();
         this.#worker.postMessage({ type: "heartbeat", ...this.devices.measureLatencies() });
         return performance.now() >= this.#nextGrantAt && this.#renewGrant();
@@ -159,6 +164,8 @@ export const voice = {
   client: /** @type {WorkerClient | undefined} */ (undefined),
   /** Why the Worker was restarted, until its successor has a link. */
   failure: "",
+  /** Describes the latest suspension, until the dispatcher acknowledges it. */
+  suspension: "",
   startedAt: 0,
 };
 
@@ -182,7 +189,7 @@ export function startVoice() {
 
 export function stopVoice() {
   voice.client?.stopWorker();
-  Object.assign(voice, { isOn: false, client: undefined, failure: "" });
+  Object.assign(voice, { isOn: false, client: undefined, failure: "", suspension: "" });
   publishVoiceUpdate();
 }
 
@@ -231,7 +238,10 @@ addEventListener("pagehide", () => {
   while (performance.now() < deadline);
 });
 
+document.addEventListener("visibilitychange", () => updateScreenLock(voice.isOn));
+
 startInterval(() => {
+  updateScreenLock(voice.isOn);
   if (!voice.isOn) return;
   if (voice.client?.status && ++voice.client.missedCheckCount > 4 * MAX_MISSED_CHECK_COUNT)
     restartVoice("the voice module does not respond");

@@ -98,10 +98,13 @@ onunhandledrejection = ({ reason }) => reportError(reason);
 initializeModule().then(() => {
   key = new DeviceKey();
   postMessage({ event: "loaded", certificate_request: key.getCertificateRequest() });
+  // `performance.now` may stop while the machine sleeps.
+  let tickTime = Date.now();
   // Unlike the page's timers, this one keeps its rate in a hidden tab.
   setInterval(() => {
     if (performance.now() > pressExpiresAt) HANDLERS.command({ command: "release" });
     executeCommand("status");
-    postMessage({ event: "tick" });
+    postMessage({ event: "tick", intervalMs: Date.now() - tickTime });
+    tickTime = Date.now();
   }, STATUS_INTERVAL_MS);
 });

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use quayvox_control::AuditRecord;
+use quayvox_control::{AuditRecord, RosterScope};
 use quayvox_routing::operation::{Join, Leave, Move, Mute, Unmute};
 use quayvox_routing::{
     Affected, Applied, Channel, ChannelId, EntityKind, NameKey, Operation, SiteId, Snapshot, User,
@@ -186,7 +186,10 @@ impl UndoneChange {
             return None;
         }
         for operation in later.delta.decode_change().unwrap_or_default().operations {
-            if self.sets_altered_value(&operation, &snapshot) == Some(true) {
+            let user = operation.get_user_name().and_then(|name| snapshot.find_user(name));
+            let is_restated = (later.roster_scope.zip(user))
+                .is_some_and(|(scope, user)| self.has_altered_membership(user.id, scope));
+            if is_restated || self.sets_altered_value(&operation, &snapshot) == Some(true) {
                 let references = Reference::collect_from(std::slice::from_ref(&operation));
                 return references
                     .first()
@@ -199,6 +202,23 @@ impl UndoneChange {
             }
         }
         None
+    }
+
+    /// Returns whether this change altered a membership of the user `id` that `scope` covers.
+    fn has_altered_membership(&self, id: UserId, scope: RosterScope) -> bool {
+        let [old, new] = [&self.before, &self.after].map(|snapshot| {
+            let channels = snapshot
+                .users
+                .get(&id)
+                .into_iter()
+                .flat_map(|user| snapshot.iter_user_channels(user));
+            let rights = channels.map(|channel| (channel.id, channel.speakers.contains_key(&id)));
+            BTreeSet::from_iter(rights.filter(|(_, can_speak)| match can_speak {
+                true => scope.sets_talk_channels,
+                false => scope.sets_listen_channels,
+            }))
+        });
+        old != new
     }
 
     /// `snapshot` resolves the names of `operation`. Returns `None` if one of its entities does not

@@ -25,7 +25,7 @@ use super::schedules::add_schedule;
 use crate::analysis::name_ids::{NameIds, Reference, find_entity_id, require_entity_name};
 use crate::analysis::safety::SafetyRisks;
 use crate::http::Body;
-use crate::scheduled_work::{ScheduledWork, update_listed_name};
+use crate::scheduled_work::{ScheduledWork, get_roster_scope, update_listed_name};
 
 const MAX_LISTED_CONFLICT_COUNT: usize = 10;
 /// In characters: a digest, and the name of a sheet.
@@ -57,7 +57,8 @@ struct RosterQuery {
     /// For `apply`: a conflict unless this is the current version.
     expected_version: Option<u64>,
     /// For `apply`: the preview's version. A row that changed nothing then is ignored. Another
-    /// row is a conflict if its user's site or channels have changed since.
+    /// row is a conflict if its user's site or channels have changed since. For `schedule`: a
+    /// conflict if a name no longer denotes the user or channel that the preview showed.
     base_version: Option<u64>,
     /// For `apply`: leaves out the conflicting rows, instead of failing.
     skip_conflicts: bool,
@@ -263,7 +264,11 @@ async fn apply_roster(
     );
     // A roster that changes nothing takes no version, but its key needs a result too.
     let empty_command = Command::LogAdministration(format!("{intent}, which changes nothing"));
-    let template = ChangeCommand { intent: Some(intent), ..Default::default() };
+    let template = ChangeCommand {
+        intent: Some(intent),
+        roster_scope: Some(get_roster_scope(&roster)),
+        ..Default::default()
+    };
     let hidden_row_count = roster.get_hidden_row_count();
     let acknowledge = |Revision { lineage, version }, skipped_users| {
         let acknowledgement = Acknowledgement { version, lineage, key: key.clone() };
@@ -342,6 +347,36 @@ fn list_omitted_users(state: &NodeState, version: Version, submitted: &[Operatio
     omitted.filter_map(Operation::get_user_name).map(String::from).collect()
 }
 
+/// Fails unless each name in `roster` denotes what it did in `base`, or was unknown there and denotes
+/// a newer entity.
+fn require_previewed_entities(
+    roster: &Roster,
+    base: &Snapshot,
+    current: &Snapshot,
+) -> HttpResult<()> {
+    let references = Reference::collect_from_roster(roster);
+    let [old_ids, new_ids] = [base, current].map(|snapshot| NameIds::new(snapshot, &references));
+    let changed = references.into_iter().filter(|reference| {
+        match (old_ids.get_id(*reference), new_ids.get_id(*reference)) {
+            (None, Some(id)) => {
+                require_entity_name(base, reference.kind, id, reference.name).is_ok()
+            }
+            (old_id, new_id) => old_id != new_id,
+        }
+    });
+    let names = BTreeSet::from_iter(changed.map(|Reference { kind, name, number }| {
+        format!("{kind} {:?}", number.filter(|_| name.is_empty()).unwrap_or(name))
+    }));
+    if names.is_empty() {
+        return Ok(());
+    }
+    Err(reject_as_conflict(format!(
+        "these names or numbers were changed after version {}; preview again: {}",
+        base.revision.version,
+        join_first_items(names.into_iter(), ", ")
+    )))
+}
+
 /// Schedule a roster; it is compared with the routes when it is due
 #[utoipa::path(post, path = "/v1/rosters/schedule", params(RosterQuery),
     request_body(content_type = "application/octet-stream"),
@@ -357,6 +392,12 @@ async fn schedule_roster(
     let (state, key) = (caller.read_state().await?, query.key.clone().unwrap_or_else(generate_key));
     let preview = query.plan_change(&caller, &roster, &state).preview;
     if !state.has_key(&caller.actor, &key) {
+        if let Some(version) = query.base_version.map(Version) {
+            block_in_place(|| {
+                let base = find_base_snapshot(&caller, &state, version)?;
+                require_previewed_entities(&roster, &base, &state.snapshot)
+            })?;
+        }
         preview.check_issues().map_err(HttpError::invalid)?;
         query.require_matching_names(&preview, || None)?;
     }

@@ -1,5 +1,7 @@
 //! Validates a routing change: its preconditions and the actor's site limit.
 
+mod calls;
+
 use std::collections::BTreeSet;
 
 use quayvox_routing::{
@@ -79,6 +81,14 @@ pub(super) fn prepare_change(
         }
     }
     check_nodes(&before.topology, &applied.snapshot.topology, request.availability.as_ref())?;
+    if request.has_version_3_rules()
+        && let operations = calls::derive_continuations(state, &applied)
+        && !operations.is_empty()
+    {
+        change.operations.extend(operations);
+        let recovery = applied.delta.get_recovery().cloned();
+        return before.apply_requested_change(&change, recovery, true).map_err(reject_as_invalid);
+    }
     Ok(applied)
 }
 

@@ -9,7 +9,7 @@ use super::{Badges, State};
 use crate::{Command, Evidence, Rejection, RejectionCause as Cause, Request};
 
 /// Precedes the name of a headset's user or device where the headset is an actor.
-const ACTOR_PREFIX: &str = "headset:";
+pub(super) const ACTOR_PREFIX: &str = "headset:";
 /// A record that is this much later than a request was written under a wrong clock.
 const MAX_REQUEST_AGE_MS: i64 = 60_000;
 

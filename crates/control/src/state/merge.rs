@@ -52,7 +52,8 @@ pub(super) fn rebase_change(
 }
 
 /// Fails if `change` names a pooled device whose holder changed after `base_version`, or edits a
-/// patch that gained a channel after it. Neither advances an edit version.
+/// patch that gained a channel after it, or patches a channel that has left a patch since. None of
+/// these advances an edit version.
 fn check_holders_and_patches(
     state: &State,
     change: &Change,
@@ -65,6 +66,7 @@ fn check_holders_and_patches(
         }
         Err(describe_conflict(entity, version, state.find_audit_record(version).as_deref()))
     };
+    let mut patched_channels = BTreeMap::new();
     for operation in &change.operations {
         let user = operation.get_user_name().and_then(|name| snapshot.find_user(name));
         if let Some(device) = user.filter(|user| user.kind == UserKind::Device) {
@@ -74,10 +76,20 @@ fn check_holders_and_patches(
             let names = fold_channel_names(operation);
             for channel in names.iter().filter_map(|name| snapshot.find_channel(name)) {
                 check_version((EntityKind::Channel, &channel.name), channel.patched_at)?;
+                if matches!(operation, Operation::AddPatch(_)) && channel.changed_at > base_version
+                {
+                    patched_channels.insert(fold_name(&channel.name), &*channel.name);
+                }
             }
         }
     }
-    Ok(())
+    if patched_channels.is_empty() {
+        return Ok(());
+    }
+    search_recent_changes(state, base_version.0, |operation| {
+        let Operation::RemovePatch(removal) = operation else { return None };
+        Some((EntityKind::Channel, *patched_channels.get(&fold_name(&removal.channel))?))
+    })
 }
 
 /// Returns the operations of `change` that `rule` lets apply to `state`. `may_overlap` decides

@@ -142,6 +142,8 @@ fn a_headset_acts_only_for_its_present_user_and_call() {
     let end_first = HeadsetAction::EndCall(port.get_user("Anna").call.unwrap());
     port.send_action("Bo", call("unit 1")).unwrap();
     assert_eq!(port.send_action("Bo", end_first), Err(RejectionCause::NoCall));
+    let answer = HeadsetAction::AnswerCall(port.get_user("Anna").call.unwrap());
+    port.send_action("unit 1", answer).unwrap();
 
     let revocation = RevokeHeadset { user: "unit 1".into(), headset: 1 };
     port.apply_command(&Change::from_iter([revocation])).unwrap();
@@ -153,7 +155,7 @@ fn a_headset_acts_only_for_its_present_user_and_call() {
 fn a_replaced_badge_stays_invalid_after_a_restore_or_a_rollback() {
     let mut port = Port::new();
     port.sign_in("unit 1", "badge-of-anna").unwrap();
-    port.send_action("Anna", HeadsetAction::StartCall { callee: "Bo".into() }).unwrap();
+    port.send_action("unit 1", HeadsetAction::StartCall { callee: "Bo".into() }).unwrap();
     let backup = port.state.encode();
     assert_eq!(State::decode(&backup).unwrap(), port.state);
     assert!(!String::from_utf8_lossy(&backup).contains("badge-of"));

@@ -142,3 +142,28 @@ fn a_correction_of_the_clock_moves_an_unlogged_alert() {
     fixture.advance_ms(10_000);
     assert_eq!(fixture.list_alerts(0), [(1_600_000, AlertProgress::OpenAndLogged)]);
 }
+
+#[test]
+fn an_alert_that_arrives_after_a_move_has_the_channels_of_its_press() {
+    use quayvox_routing::{Change, Operation};
+    let mut fixture = Fixture::start(Cluster::start(1, 1), 1);
+    let cluster = &mut fixture.cluster;
+    let mut setup = Vec::from(["Crane", "Yard"].map(Operation::add_channel));
+    setup.extend([Operation::add_user("Anna"), Operation::join_channel("Anna", "Crane", false)]);
+    let moves = vec![Operation::move_user("Anna", "Crane", "Yard")];
+    for (time_ms, operations) in [(980_000, setup), (995_000, moves)] {
+        let (request, now) =
+            (crate::Request::new(time_ms.to_string(), &Change { operations }), cluster.now);
+        cluster.get_node(1).submit(now, crate::Request { time_ms, ..request });
+        cluster.advance_ms(100);
+    }
+    cluster.outcomes.clear();
+    let channels = [10_000, 1000].map(|age_ms| {
+        let alert = Alert { age_ms, ..build_alert(age_ms) };
+        fixture.offer_alert(alert.clone());
+        fixture.advance_ms(100);
+        let record = fixture.cluster.get_node(1).get_state().alerts.get_record(alert.id).unwrap();
+        record.channels.clone().unwrap().names
+    });
+    assert_eq!(channels, [["Crane"], ["Yard"]]);
+}

@@ -2,7 +2,7 @@
 
 use quayvox_headset::{CallState, Cue, Event, TalkError};
 use quayvox_routing::Operation;
-use quayvox_routing::operation::UpdateUser;
+use quayvox_routing::operation::{SignIn, SignOut, UpdateUser};
 
 use crate::testbed::*;
 
@@ -271,4 +271,76 @@ fn an_unconfirmed_call_back_is_ended_unless_the_user_has_answered() {
         count_calls(&testbed)
     });
     assert_eq!(call_counts, [0, 1]);
+}
+
+/// Returns the index of a pooled device that `holder` has left signed in. Bo has a badge.
+fn add_held_device(testbed: &mut Testbed, holder: &str) -> usize {
+    testbed.add_badge_user("bo", "crew");
+    let index = testbed.add_pooled_device("unit");
+    testbed.apply_change([SignIn { device: "unit".into(), user: holder.into() }.into()]);
+    testbed.advance_millis(500);
+    index
+}
+
+#[test]
+fn a_call_on_personal_headsets_outlasts_a_change_of_a_pooled_devices_holder() {
+    let changes: [fn(&mut Testbed, usize); 4] = [
+        |testbed, unit| testbed.clients[unit].engine.sign_in(testbed.now, "badge-of-bo").unwrap(),
+        |testbed, unit| testbed.clients[unit].engine.sign_in(testbed.now, "unknown").unwrap(),
+        |testbed, unit| testbed.clients[unit].engine.sign_out(testbed.now).unwrap(),
+        |testbed, _| testbed.apply_change([SignOut { device: "unit".into() }.into()]),
+    ];
+    for (change_index, change_holder) in changes.into_iter().enumerate() {
+        for (holder, is_answered) in
+            [("user-0", true), ("user-1", true), ("user-0", false), ("user-1", false)]
+        {
+            let mut testbed = start_testbed();
+            let unit = add_held_device(&mut testbed, holder);
+            testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+            testbed.advance_millis(200);
+            if is_answered {
+                testbed.clients[CALLEE].engine.answer_call(testbed.now).unwrap();
+            }
+            testbed.press_talk(CALLER);
+            testbed.advance_millis(200);
+            change_holder(&mut testbed, unit);
+            testbed.advance_millis(500);
+            testbed.clear_events();
+            testbed.finish_burst(500);
+            let case = format!("change {change_index}, holder {holder}, is_answered {is_answered}");
+            assert!(testbed.clients[CALLEE].iter_played().count() >= 24, "{case}");
+            assert_eq!(testbed.find_listeners(CALLER), [CALLEE], "{case}");
+            assert_eq!(
+                testbed.find_listeners(CALLEE),
+                [if is_answered { CALLER } else { DRIVER }],
+                "{case}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_call_on_a_pooled_device_ends_when_an_operator_signs_its_holder_out() {
+    for holder in [CALLER, CALLEE] {
+        let mut testbed = start_testbed();
+        let mut parties = [CALLER, CALLEE];
+        parties[holder] = add_held_device(&mut testbed, &format!("user-{holder}"));
+        testbed.clients[parties[0]].engine.call_user(testbed.now, "user-1").unwrap();
+        testbed.advance_millis(200);
+        testbed.clients[parties[1]].engine.answer_call(testbed.now).unwrap();
+        testbed.advance_millis(200);
+        testbed.apply_change([SignOut { device: "unit".into() }.into()]);
+        assert_eq!(count_calls(&testbed), 0);
+    }
+}
+
+#[test]
+fn a_hang_up_that_a_sign_out_overtakes_ends_the_continued_call() {
+    let mut testbed = start_answered_call();
+    add_held_device(&mut testbed, "user-0");
+    testbed.submit_change([SignOut { device: "unit".into() }.into()]);
+    testbed.advance_until_commit();
+    testbed.clients[CALLEE].engine.hang_up(testbed.now);
+    testbed.advance_millis(1000);
+    assert_eq!((count_calls(&testbed), get_states(&testbed)), (0, [None; 2]));
 }

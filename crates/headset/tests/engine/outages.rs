@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use quayvox_routing::{Operation, SiteId};
+
 use crate::testbed::*;
 
 #[test]
@@ -27,5 +29,23 @@ fn speech_continues_after_a_lasting_step_in_the_delay() {
         testbed.finish_burst(3000);
         let lost_count = testbed.count_missed_frames(Duration::MAX);
         assert!(lost_count <= 10, "lost {lost_count} frames at {delay_ms} ms");
+    }
+}
+
+#[test]
+fn the_frames_before_a_rejoin_at_another_site_do_not_count_as_missed() {
+    for absence_ms in [400, 3000, 8000] {
+        let mut testbed = Testbed::start(2);
+        testbed.clients[LISTENER].site = SiteId(1);
+        testbed.restart_client(LISTENER);
+        testbed.advance_millis(2000);
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(1000);
+        testbed.apply_change([Operation::leave_channel("user-1", "crew")]);
+        testbed.advance_millis(absence_ms);
+        testbed.apply_change([Operation::join_channel("user-1", "crew", false)]);
+        testbed.advance_millis(4000);
+        let missed_count = testbed.clients[LISTENER].engine.get_counters().missed_frame_count;
+        assert!(missed_count <= 5, "missed {missed_count} frames in an absence of {absence_ms} ms");
     }
 }

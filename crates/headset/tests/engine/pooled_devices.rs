@@ -509,7 +509,6 @@ fn an_open_emergency_follows_its_sender_to_another_site() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_badge_that_was_replaced_during_an_outage_does_not_keep_its_holders_routes() {
     let mut testbed = start_testbed();
     testbed.set_link_state(UNIT, LinkState::Down);
@@ -519,5 +518,40 @@ fn a_badge_that_was_replaced_during_an_outage_does_not_keep_its_holders_routes()
     testbed.advance_millis(10_000);
     assert!(testbed.clients[UNIT].engine.is_ready());
     let partners = find_partners(&mut testbed);
-    assert!(partners.is_empty(), "known issue: the unit still reaches {partners:?}");
+    assert!(partners.is_empty(), "the unit still reaches {partners:?}");
+}
+
+#[test]
+fn a_reading_of_a_replaced_badge_locks_the_unit_after_a_restart_too() {
+    let mut testbed = start_testbed();
+    testbed.set_link_state(UNIT, LinkState::Down);
+    testbed.apply_change([ChangeBadge { user: "anna".into() }.into()]);
+    present_badge(&mut testbed, "anna", 1000);
+    restart_unit(&mut testbed);
+    assert!(testbed.clients[UNIT].engine.is_ready());
+    assert_eq!(find_partners(&mut testbed), [0; 0]);
+}
+
+#[test]
+fn a_badge_that_is_replaced_after_its_repeated_reading_leaves_its_holder_signed_in() {
+    for (state, delay_ms) in [(LinkState::Up, 0), (LinkState::Down, 20_000)] {
+        let mut testbed = start_testbed();
+        let revision = testbed.control.get_state().snapshot.revision;
+        testbed.set_link_state(UNIT, state);
+        present_badge(&mut testbed, "anna", 4000);
+        testbed.set_link_state(UNIT, LinkState::Up);
+        testbed.advance_millis(delay_ms);
+        assert_eq!(testbed.control.get_state().snapshot.revision, revision);
+        testbed.apply_change([ChangeBadge { user: "anna".into() }.into()]);
+        assert_eq!(find_partners(&mut testbed), [DRIVER]);
+    }
+}
+
+#[test]
+fn a_locked_unit_counts_no_missed_frames() {
+    let mut testbed = start_testbed();
+    testbed.press_talk(DRIVER);
+    present_badge(&mut testbed, "nobody", 5000);
+    present_badge(&mut testbed, "anna", 5000);
+    assert_eq!(testbed.clients[UNIT].engine.get_counters().missed_frame_count, 0);
 }

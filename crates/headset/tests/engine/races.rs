@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_headset::{Event, TalkMode};
-use quayvox_routing::operation::{AddPatch, RemovePatch};
+use quayvox_routing::operation::{AddPatch, RemovePatch, SignOut};
 use quayvox_routing::{Operation, Verdict};
 
 use crate::testbed::*;
@@ -235,4 +235,41 @@ fn a_sign_out_that_is_delayed_at_any_step_does_not_override_a_later_badge() {
             );
         }
     }
+}
+
+#[test]
+fn a_delayed_sign_out_whose_reply_is_lost_does_not_override_a_later_badge() {
+    let mut applied_count = 0;
+    for outage_start_ms in (0..24).step_by(2) {
+        for is_signed_out_by_operator in [false, true] {
+            let mut testbed = Testbed::start(1);
+            let index = add_held_device(&mut testbed);
+            testbed.clients[index].engine.sign_out(testbed.now).unwrap();
+            testbed.advance_millis(outage_start_ms);
+            testbed.clients[index].uplink = LinkState::Down;
+            testbed.advance_millis(500);
+            testbed.clients[index].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+            if testbed.clients[index].engine.is_signed_out() {
+                continue;
+            }
+            testbed.advance_millis(3200);
+            testbed.clients[index].drops_replies = true;
+            if is_signed_out_by_operator {
+                testbed.apply_change([SignOut { device: "unit".into() }.into()]);
+            }
+            let revision = testbed.control.get_state().snapshot.revision;
+            testbed.clients[index].uplink = LinkState::Up;
+            testbed.advance_millis(500);
+            applied_count += usize::from(testbed.control.get_state().snapshot.revision > revision);
+            testbed.advance_millis(5000);
+            testbed.clients[index].drops_replies = false;
+            testbed.advance_millis(5000);
+            assert_eq!(
+                testbed.clients[index].engine.is_signed_out(),
+                is_signed_out_by_operator,
+                "outage at {outage_start_ms} ms"
+            );
+        }
+    }
+    assert!(applied_count > 0, "no sign-out applied late");
 }

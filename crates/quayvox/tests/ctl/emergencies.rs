@@ -29,7 +29,7 @@ fn an_emergency_outlives_its_sender_and_restarts_and_stays_on_record() {
 
     restart_all_nodes(&mut cluster);
     let alerts =
-        cluster.wait_for_result("alert list", |alerts| alerts[0]["channels"] == json!(["Yard"]));
+        cluster.wait_for_result("alert list", |alerts| alerts[0]["channels"] == json!(["Crane"]));
     assert_eq!(alerts[0]["raised_at"], raised[0]["raised_at"]);
     let mut dora = cluster.start_headset("Dora");
     cluster.wait_for_headset_event("Dora", "\"emergency\"");

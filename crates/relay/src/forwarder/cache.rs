@@ -52,7 +52,8 @@ struct Stream {
     /// The route of the last inserted frame, and the revision at which it passed the gate.
     passed: (Route, Revision),
     last_insert: LocalTime,
-    highest_sequence: u32,
+    /// `None` if no session has listened since the last counted frame, so that a gap is no loss.
+    highest_sequence: Option<u32>,
     /// The final sequence of the latest burst that has ended.
     end_sequence: Option<u32>,
     /// The latest frame that this relay sent to other sites as the talker's primary, and its paths.
@@ -65,8 +66,8 @@ pub(super) struct FrameCache {
     streams: Slab<Stream>,
     /// Indexed like `streams`, which stays small enough for the processor's cache.
     slots: Vec<[Option<CachedFrame>; SLOT_COUNT]>,
-    /// The highest sequence and last insertion of each stream that was evicted within a burst.
-    interrupted_streams: FxHashMap<(UserId, StreamId), (u32, LocalTime)>,
+    /// The highest sequence, last insertion and route of each stream that was evicted within a burst.
+    interrupted_streams: FxHashMap<(UserId, StreamId), (u32, LocalTime, Route)>,
 }
 
 impl FrameCache {
@@ -183,12 +184,12 @@ impl FrameCache {
         let stream_index = *self.indices.entry((talker, stream)).or_insert_with(|| {
             let sequences = [0; SLOT_COUNT];
             let highest_sequence = (self.interrupted_streams.remove(&(talker, stream)))
-                .map_or(sequence.wrapping_sub(1), |(sequence, _)| sequence);
+                .map_or(sequence.wrapping_sub(1), |(sequence, ..)| sequence);
             let stream = Stream {
                 sequences,
                 passed,
                 last_insert: now,
-                highest_sequence,
+                highest_sequence: Some(highest_sequence),
                 end_sequence: None,
                 exported: (sequence, Paths::empty()),
             };
@@ -218,7 +219,9 @@ impl FrameCache {
     /// Returns by how many frames the inserted frame with `handle` and `stamp` extends its burst:
     /// more than 1 after a gap, and 0 if it fills one.
     pub fn advance_burst(&mut self, handle: FrameHandle, stamp: &Stamp) -> u32 {
-        let highest_sequence = &mut self.streams[handle.stream_index as usize].highest_sequence;
+        let stream = &mut self.streams[handle.stream_index as usize];
+        let highest_sequence =
+            stream.highest_sequence.get_or_insert(stamp.sequence.wrapping_sub(1));
         let advance = get_sequence_distance(stamp.sequence, *highest_sequence).max(0) as u32;
         *highest_sequence = highest_sequence.wrapping_add(advance);
         advance.min(match stamp.burst_index {
@@ -252,14 +255,20 @@ impl FrameCache {
         (1..=3).contains(&distance).then_some(FrameId { sequence, ..id })
     }
 
-    pub fn evict_idle_streams(&mut self, now: LocalTime) {
-        self.interrupted_streams.retain(|_, (_, last_insert)| now - *last_insert < SESSION_TIMEOUT);
+    pub fn evict_idle_streams(&mut self, now: LocalTime, has_listener: impl Fn(&Route) -> bool) {
+        self.interrupted_streams.retain(|_, (_, last_insert, route)| {
+            now - *last_insert < SESSION_TIMEOUT && has_listener(route)
+        });
         self.indices.retain(|key, index| {
-            let is_idle = now - self.streams[*index as usize].last_insert > STREAM_TIMEOUT;
+            let stream = &mut self.streams[*index as usize];
+            stream.highest_sequence.take_if(|_| !has_listener(&stream.passed.0));
+            let is_idle = now - stream.last_insert > STREAM_TIMEOUT;
             if is_idle {
                 let stream = self.streams.remove(*index as usize);
-                if stream.end_sequence != Some(stream.highest_sequence) {
-                    let position = (stream.highest_sequence, stream.last_insert);
+                if let Some(sequence) = stream.highest_sequence
+                    && stream.end_sequence != Some(sequence)
+                {
+                    let position = (sequence, stream.last_insert, stream.passed.0);
                     self.interrupted_streams.insert(*key, position);
                 }
                 self.slots[*index as usize].fill_with(|| None);

@@ -95,7 +95,9 @@ impl Forwarder {
 
     fn run_sweep(&mut self, now: LocalTime) {
         let datagram_rate = self.sweep_sessions(now);
-        self.cache.evict_idle_streams(now);
+        self.cache.evict_idle_streams(now, |route| {
+            self.table.find_audience(route).is_some_and(|(indices, _)| !indices.is_empty())
+        });
         self.report_send_rate(now);
         if !self.cache.is_empty()
             || !self.lines.is_empty()

@@ -58,6 +58,8 @@ pub struct Client {
     pub downlink: LinkState,
     /// If false, reliable messages are delayed while datagrams still arrive.
     pub receives_messages: bool,
+    /// Loses each reply to a request, as the end of a connection can.
+    pub drops_replies: bool,
     /// A larger datagram is lost, in either direction.
     pub max_datagram_size: usize,
     /// Set it before the client connects.
@@ -91,6 +93,7 @@ impl Client {
             uplink: LinkState::Up,
             downlink: LinkState::Up,
             receives_messages: true,
+            drops_replies: false,
             max_datagram_size: usize::MAX,
             mutator: None,
             wifi: WifiLink::new(seed, 0),

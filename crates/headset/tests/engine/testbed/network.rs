@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use quayvox_harness::HarnessTime;
-use quayvox_protocol::access::HeadsetMessage;
+use quayvox_protocol::access::{HeadsetMessage, RelayMessage};
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::*;
@@ -202,6 +202,13 @@ impl Testbed {
                     .network
                     .pop_event_if((source, destination), |sent_at, _| sent_at + delay <= now)
             {
+                if let (Host::Client(index), TransportEvent::Message { message, .. }) =
+                    (destination, &event)
+                    && self.clients[index].drops_replies
+                    && let Ok(RelayMessage::Reply(_)) = RelayMessage::decode(message)
+                {
+                    continue;
+                }
                 self.get_machine(destination).unwrap().handle_transport(now, event);
             }
         }

@@ -10,6 +10,9 @@ use super::Context;
 use super::changes::read_change;
 use super::output::{format_optional, format_table, format_time};
 
+/// A run that starts later than this after its due time is listed with both times.
+const LATE_RUN_THRESHOLD_MS: i64 = 2000;
+
 #[derive(clap::Subcommand)]
 pub enum ScheduleCommand {
     /// Schedule a JSON batch of operations, as `apply` takes it
@@ -94,6 +97,11 @@ pub fn format_schedules(schedules: &[Schedule]) -> String {
         let held_back =
             schedule.held_back_descriptions.iter().map(|text| format!("\n  held back: {text}"));
         let skipped = schedule.skipped.iter().map(|text| format!("\n  skipped: {text}"));
+        let late_run = (schedule.ran_at.iter())
+            .filter(|time| {
+                time.as_millisecond() - schedule.at.as_millisecond() > LATE_RUN_THRESHOLD_MS
+            })
+            .map(|time| format!("\n  ran late, at {}", format_time(*time)));
         [
             schedule.id.clone(),
             format_time(schedule.at),
@@ -101,7 +109,7 @@ pub fn format_schedules(schedules: &[Schedule]) -> String {
             format_optional(schedule.version),
             schedule.actor.clone(),
             schedule.description.clone()
-                + &error.chain(held_back).chain(skipped).collect::<String>(),
+                + &late_run.chain(error).chain(held_back).chain(skipped).collect::<String>(),
         ]
     });
     format_table(["ID", "AT", "STATE", "VERSION", "ACTOR", "DESCRIPTION"], rows)

@@ -1,0 +1,92 @@
+"""Rosters and schedules that meet an earlier or later change, or an outage."""
+
+import time
+from datetime import UTC, datetime
+from urllib.parse import urlencode
+
+import pytest
+from console_page import format_local_time
+from local_cluster import pause_processes, wait_until
+from playwright.sync_api import expect
+
+
+def format_timestamp(unix_time):
+    return datetime.fromtimestamp(unix_time, UTC).isoformat()
+
+
+def wait_for_schedules(cluster):
+    wait_until(
+        lambda: all(item["state"] != "pending" for item in cluster.call_api("/v1/schedules"))
+    )
+
+
+def test_a_late_schedule_is_listed_with_the_time_that_it_ran(console, cluster, crew):
+    due_time = time.time() + 5
+    operations = [{"op": "join", "user": crew.talker, "channel": crew.other_channel}]
+    cluster.call_api("/v1/schedules", {"at": format_timestamp(due_time), "operations": operations})
+    with pause_processes(*(node["pid"] for node in cluster.control_nodes)):
+        time.sleep(10)
+    console.open_page("Rosters")
+    row = console.find_row("applied")
+    row.wait_for()
+    times = row.locator("time").evaluate_all(
+        "(all) => all.map((time) => Date.parse(time.dateTime))"
+    )
+    assert max(times) / 1000 > due_time + 3
+
+
+@pytest.mark.parametrize("method", ["move", "apply", "schedule"])
+def test_undoing_a_join_keeps_a_later_assignment(console, cluster, crew, method):
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Join")
+    console.submit_dialog(name=crew.other_channel)
+    console.expect_change("Join")
+    roster = f"Name;Channel\n{crew.talker};{crew.other_channel}".encode()
+    if method == "apply":
+        cluster.call_api("/v1/rosters/apply", roster)
+    elif method == "schedule":
+        query = urlencode({"at": format_timestamp(time.time() + 5)})
+        cluster.call_api(f"/v1/rosters/schedule?{query}", roster)
+        wait_for_schedules(cluster)
+    else:
+        cluster.apply_operations(
+            {"op": "move", "user": crew.talker, "from": crew.channel, "to": crew.other_channel}
+        )
+    with console.page.expect_response("**/undo"):
+        console.last_change.get_by_role("button", name="Undo").press("Enter")
+
+    assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.other_channel]
+
+
+@pytest.mark.parametrize("button_name", ["Apply now", "Schedule"])
+def test_a_previewed_roster_ignores_a_new_owner_of_the_name(console, cluster, crew, button_name):
+    console.open_page("Rosters")
+    console.preview_roster(f"Name;Channel\n{crew.talker};{crew.other_channel}".encode())
+    expect(console.find_row(crew.talker)).to_contain_text(crew.other_channel)
+    cluster.apply_operations(
+        {"op": "update_user", "user": crew.talker, "name": f"Ida {crew.suffix}"},
+        {"op": "add_user", "name": crew.talker},
+    )
+    console.click_button(button_name)
+    if button_name == "Schedule":
+        console.submit_dialog(at=format_local_time(time.time() + 5))
+        expect(console.page.locator("dialog [aria-busy]")).to_have_count(0)
+        wait_for_schedules(cluster)
+    else:
+        expect(console.last_change).to_contain_text("Apply roster")
+        expect(console.last_change).not_to_contain_text("Sending")
+
+    assert cluster.run_ctl("user", "show", crew.talker)["channels"] == []
+
+
+def test_a_roster_without_a_listen_column_does_not_block_the_undo_of_a_listen_only_join(
+    cluster, crew
+):
+    operations = [
+        {"op": "join", "user": crew.talker, "channel": crew.other_channel, "listen_only": True}
+    ]
+    version = cluster.call_api("/v1/changes", {"operations": operations})["version"]
+    roster = f"Name;Channel\n{crew.talker};Yard {crew.suffix}"
+    cluster.call_api("/v1/rosters/apply?create_channels=true", roster.encode())
+    cluster.run_ctl("undo", str(version))
+    assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [f"Yard {crew.suffix}"]

@@ -6,7 +6,8 @@
 
 **Fix.** A relay counts only if it reports itself as current.
 
-**Still open.** Old disks on the node and on every relay that it hears look like a power cut. Refusing then would hide emergencies
-after each power cut with one voter missing, which is the worse bug.
+A rebooted relay becomes current only through a current node, so this also covers a relay on an old disk (`--case old`).
+
+**Still open.** Old disks on every control node and every running relay look like [a power cut](power-cut-with-dead-relay-hides-emergency.md).
 
 **Test.** `testing/processes/cases/history/old-disk-accepts-revoked-token.py`.

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -12,10 +13,11 @@ use flate2::write::GzEncoder;
 use quayvox_control::{
     AuditLog, AuditSegment, Command, MAX_AUDIT_SIZE, Request, ScheduledRun, State,
 };
-use quayvox_node::files::write_private_file;
+use quayvox_node::files::{get_parent_directory, write_private_file};
 use quayvox_routing::Revision;
 
 use crate::Server;
+use crate::administration_archive::{self, AdministrationArchive};
 use crate::analysis::audit_format::{describe_record, write_csv};
 use crate::archive_verification::set_damaged_files_aside;
 use crate::handle::Input;
@@ -54,14 +56,32 @@ impl ArchiveStatus {
     }
 }
 
-/// The revision up to which the archive holds every record.
+/// The segments that the log has dropped, perhaps between two polls of the archive. Clones share it.
+#[derive(Clone, Default)]
+pub struct SegmentQueue(Arc<Mutex<Vec<Arc<AuditSegment>>>>);
+
+impl SegmentQueue {
+    pub fn push_segment(&self, segment: Arc<AuditSegment>) {
+        self.0.lock().expect("no panic while locked").push(segment);
+    }
+
+    fn take_segments(&self) -> Vec<Arc<AuditSegment>> {
+        std::mem::take(&mut self.0.lock().expect("no panic while locked"))
+    }
+}
+
+/// The revision, and the index in the administration log, up to which the archive holds every record.
 #[derive(Default)]
-pub struct ArchiveProgress(Mutex<Revision>);
+pub struct ArchiveProgress(Mutex<Revision>, AtomicU64);
 
 impl ArchiveProgress {
-    /// Returns false for a scheduled run whose record could displace records that are not archived.
-    /// Runs follow each other faster than the archive's status is updated.
+    /// Returns false for a request whose record could displace records that are not archived.
+    /// Scheduled runs follow each other faster than the archive's status is updated.
     pub fn has_room(&self, state: &State, request: &Request) -> bool {
+        let archived_count = self.1.load(Ordering::Relaxed);
+        if !administration_archive::has_room(&state.administration_log, archived_count, request) {
+            return false;
+        }
         let Some(Command::RunScheduled(ScheduledRun { change: Some(change), .. })) =
             &request.command
         else {
@@ -89,8 +109,14 @@ pub fn archive_old_records(server: Arc<Server>) {
             next_verification_at += VERIFICATION_INTERVAL;
             archive.verify_files(&server.data_directory);
         }
-        let audit = server.control.get_state().audit.clone();
+        let state = server.control.get_state();
+        let audit = state.audit.clone();
+        archive.displaced_segments.extend(state.displaced_segments.take_segments());
+        archive.administration.set_log(state.administration_log.clone());
+        drop(state);
         let status = archive.archive_log(&audit);
+        let archived_count = archive.administration.get_archived_count();
+        server.control.archive_progress.1.store(archived_count, Ordering::Relaxed);
         if status == ArchiveStatus::Healthy {
             server.control.archive_progress.record_success(&audit);
         }
@@ -105,8 +131,10 @@ struct Archive {
     /// See [`ARCHIVAL_THRESHOLD`].
     threshold: usize,
     archived_digests: HashSet<u64>,
-    /// The log at the last successful poll. A large change can drop segments before they are due.
+    /// The log at the last successful poll. A checkpoint can drop segments before they are due.
     previous_log: AuditLog,
+    displaced_segments: Vec<Arc<AuditSegment>>,
+    administration: AdministrationArchive,
     status: ArchiveStatus,
 }
 
@@ -119,11 +147,14 @@ impl Archive {
     fn verify_files(&mut self, data_directory: &Path) {
         if set_damaged_files_aside(&self.directory, data_directory) > 0 {
             self.archived_digests.clear();
+            self.administration = AdministrationArchive::default();
         }
     }
 
     fn archive_log(&mut self, audit: &AuditLog) -> ArchiveStatus {
-        let result = self.write_due_segments(audit);
+        let result = self
+            .write_due_segments(audit)
+            .and_then(|()| self.administration.write_due_records(&self.directory));
         let is_overdue = audit
             .iter_segments_beyond(self.threshold * 3 / 2)
             .any(|segment| !self.archived_digests.contains(&segment.digest));
@@ -153,7 +184,7 @@ impl Archive {
         let previous = self.previous_log.get_segments().iter();
         let dropped =
             previous.take_while(|segment| Some(segment.get_last_revision()) <= first_revision);
-        for segment in dropped.chain(iter_due()) {
+        for segment in dropped.chain(&self.displaced_segments).chain(iter_due()) {
             if !self.archived_digests.contains(&segment.digest) {
                 write_segment(&self.directory, segment)?;
                 self.archived_digests.insert(segment.digest);
@@ -161,6 +192,7 @@ impl Archive {
         }
         self.archived_digests = iter_due().map(|segment| segment.digest).collect();
         self.previous_log = audit.clone();
+        self.displaced_segments.clear();
         Ok(())
     }
 }
@@ -175,12 +207,17 @@ fn write_segment(directory: &Path, segment: &AuditSegment) -> anyhow::Result<()>
     let records = segment.decode_records();
     let csv = write_csv(
         records.iter().filter_map(|record| describe_record(record, usize::MAX, |_| true)),
+        &[],
         None,
     )?;
+    write_compressed_file(&path, &csv)
+}
+
+pub fn write_compressed_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
-    encoder.write_all(&csv)?;
-    std::fs::create_dir_all(directory)?;
-    Ok(write_private_file(&path, &encoder.finish()?)?)
+    encoder.write_all(content)?;
+    std::fs::create_dir_all(get_parent_directory(path))?;
+    Ok(write_private_file(path, &encoder.finish()?)?)
 }
 
 #[cfg(test)]
@@ -285,6 +322,25 @@ mod tests {
             count_archived_changes(directory.path()) + state.audit.iter().count(),
             change_count
         );
+    }
+
+    #[test]
+    fn records_that_enter_and_leave_the_log_between_two_polls_are_archived() {
+        use quayvox_routing::{Change, Operation};
+        let (directory, mut state) = (tempfile::tempdir().unwrap(), State::default());
+        let name = format!("user{}", "n".repeat(124));
+        state
+            .apply_request(&Request::new("user", &Change::from(Operation::add_user(&name))))
+            .unwrap();
+        let change = Change { operations: vec![Operation::mute_user(&name); 8000] };
+        for index in 0..70 {
+            state.apply_request(&Request::new(index.to_string(), &change)).unwrap();
+        }
+        assert_ne!(state.audit.iter().next().unwrap().key, "user");
+        let mut archive = Archive::new(directory.path().into(), MAX_AUDIT_SIZE);
+        archive.displaced_segments.extend(state.audit.take_displaced_segments());
+        assert_eq!(archive.archive_log(&state.audit), ArchiveStatus::Healthy);
+        assert_eq!(count_archived_changes(directory.path()), 1);
     }
 
     fn count_archived_changes(directory: &Path) -> usize {

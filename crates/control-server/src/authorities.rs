@@ -20,6 +20,9 @@ use rustls::server::danger::ClientCertVerifier;
 use crate::ClusterSecret;
 use crate::http::{HttpError, HttpResult, Peer};
 
+/// A retry is recognized across this many rotations.
+const MAX_RETIRED_SECRET_COUNT: usize = 8;
+
 /// What follows from this node's own credentials.
 pub struct LocalAuthority {
     /// The CA of this node's certificate. It signs revisions and HTTPS certificates.
@@ -81,10 +84,28 @@ impl TrustPolicy {
 
 #[derive(Default)]
 struct KeyFile {
-    /// PEM.
+    /// PEM, after one line for the secret of each retired CA, the newest first.
     keys: String,
     /// The CAs whose keys are deleted once the credentials file no longer lists them.
     retired: Vec<TrustedAuthority>,
+}
+
+impl KeyFile {
+    /// Returns the lines that precede the keys, with the secrets of `retired_keys` added.
+    fn format_retired_secrets(&self, retired_keys: impl Iterator<Item = String>) -> String {
+        let stored = self.keys.lines().filter(|line| ClusterSecret::parse_retired(line).is_some());
+        let lines = retired_keys
+            .map(|key| ClusterSecret::format_retired(&key))
+            .chain(stored.map(Into::into));
+        lines.take(MAX_RETIRED_SECRET_COUNT).map(|line| line + "\n").collect()
+    }
+
+    fn iter_keys(&self, authorities: &[TrustedAuthority]) -> impl Iterator<Item = String> {
+        let signers = authorities.iter().flat_map(|authority| {
+            CertificateAuthority::from_pem(&authority.certificate, &self.keys)
+        });
+        signers.map(|signer| signer.export_private_key())
+    }
 }
 
 pub struct Authorities {
@@ -145,7 +166,21 @@ impl Authorities {
 
     pub fn export_private_keys(&self, bundle: &TrustBundle) -> HttpResult<String> {
         let authorities = bundle.get_authorities().iter();
-        authorities.map(|authority| Ok(self.load_signer(authority)?.export_private_key())).collect()
+        let keys =
+            authorities.map(|authority| Ok(self.load_signer(authority)?.export_private_key()));
+        let keys = keys.collect::<HttpResult<String>>()?;
+        let file = self.key_file.lock().expect("no panic while locked");
+        Ok(file.format_retired_secrets(std::iter::empty()) + &keys)
+    }
+
+    /// Returns each secret with which a control node may have served a request.
+    pub fn collect_secrets(&self) -> Vec<ClusterSecret> {
+        let (file, local) =
+            (self.key_file.lock().expect("no panic while locked"), self.get_local());
+        let keys =
+            file.iter_keys(local.trusted.get_authorities()).chain(file.iter_keys(&file.retired));
+        let retired = file.keys.lines().filter_map(ClusterSecret::parse_retired);
+        keys.map(|key| ClusterSecret::new(&key)).chain(retired).collect()
     }
 
     /// Adds those of `private_keys` that the key file lacks, durably.
@@ -187,7 +222,8 @@ impl KeyHolder for Authorities {
                     CertificateAuthority::from_pem(&authority.certificate, key).is_err()
                 })
             };
-            let keys = String::from_iter(split_pem(&file.keys).filter(is_needed));
+            let mut keys = file.format_retired_secrets(file.iter_keys(&file.retired));
+            keys.extend(split_pem(&file.keys).filter(is_needed));
             write_private_file(&self.key_path, keys.as_bytes())?;
             *file = KeyFile { keys, ..KeyFile::default() };
         }

@@ -33,14 +33,18 @@ pub fn get_min_lineage() -> u32 {
 pub fn fit_into_request(mut backup: Bytes) -> anyhow::Result<Bytes> {
     let mut state = decode_backup(&backup)?;
     let max_size = MAX_REQUEST_SIZE - REQUEST_OVERHEAD;
+    let encode_trimmed = |mut state: State| {
+        state.record_audit_omission();
+        Bytes::from(state.encode())
+    };
     if backup.len() > max_size {
         state.trim_audit(MAX_REQUEST_SIZE / 2);
-        backup = state.encode().into();
+        backup = encode_trimmed(state.clone());
     }
     if backup.len() > max_size {
         // The log also holds the snapshot from which it replays.
         state.audit = Default::default();
-        backup = state.encode().into();
+        backup = encode_trimmed(state);
     }
     Ok(backup)
 }
@@ -161,4 +165,21 @@ pub fn restore_disk(
         state.certificates.records.remove(&DeviceId::from(Identity::from(node)));
     }
     Ok(disk.write(&create_genesis_from_backup(state, &new_addresses))?)
+}
+
+#[test]
+fn trimmed_backup_marks_its_missing_audit_records() {
+    use quayvox_control::{Command, Request};
+    use quayvox_routing::{Change, Operation};
+    let mut state = State::default();
+    state.snapshot.revision.lineage = quayvox_routing::Lineage(1);
+    for name in ["anna", "bo"] {
+        state.apply_request(&Request::new(name, &Change::from(Operation::add_user(name)))).unwrap();
+    }
+    let padding = Command::LogAdministration(" ".repeat(MAX_REQUEST_SIZE - REQUEST_OVERHEAD));
+    state.apply_request(&Request::new("padding", padding)).unwrap();
+    let trimmed = State::decode(&fit_into_request(state.encode().into()).unwrap()).unwrap();
+    assert_eq!([&state, &trimmed].map(|state| state.iter_audit_gaps().count()), [0, 1]);
+    let record = trimmed.administration_log.iter().next_back().unwrap();
+    assert!(record.summary.starts_with("omit the backup's audit records up to version 2"));
 }

@@ -11,6 +11,7 @@ use quayvox_control::{AlertRecorder, Control, Event, HeadsetRequests, Outcome, R
 use quayvox_node::{Clock, EventLoop, Renewal};
 use tokio::sync::oneshot;
 
+use crate::audit_archive::ArchiveStatus;
 use crate::handle::{ControlHandle, Input};
 use crate::job_pool::JobPool;
 use crate::soft_state::SoftStateThread;
@@ -102,7 +103,13 @@ impl Driver {
                 let time_ms = self.state.clock.get_time().as_millisecond();
                 self.alerts.acknowledge_alert(&mut self.control, time_ms, id, &dispatcher_name);
             }
-            Input::SetArchiveStatus(status) => self.state.archive_status = status,
+            Input::SetArchiveStatus(status) => {
+                self.state.archive_status = status;
+                self.control.set_archive_failing(status != ArchiveStatus::Healthy);
+            }
+            Input::RequestChecks(requests) => {
+                Renewal::request_checks(now, self.event_loop.get_transport(), &requests)
+            }
             Input::ForceRecovery => {
                 self.control.force_recovery(now, crate::backup::get_min_lineage())
             }
@@ -133,6 +140,7 @@ impl Driver {
         self.state.soft = self.soft_state.get_state();
         self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
+        self.state.revocation_preview = self.control.get_revocation_preview().cloned();
         self.state.soft.routes = self.state.replicated.snapshot.clone();
         self.update_clock();
         self.state.evidence = self.control.capture_evidence();
@@ -183,6 +191,9 @@ impl Driver {
                 self.soft_state.submit_edit(move |soft| {
                     soft.duplicate_relays.insert(relay, (address, Instant::now()));
                 });
+            }
+            Event::AuditSegmentDisplaced(segment) => {
+                self.state.displaced_segments.push_segment(segment)
             }
             Event::RelayLost { relay } => {
                 self.soft_state.submit_edit(move |soft| soft.mark_unreachable(relay))

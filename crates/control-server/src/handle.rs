@@ -1,5 +1,6 @@
 //! The request handlers' access to the driver thread.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -9,8 +10,9 @@ use jiff::Timestamp;
 use quayvox_api::types::{ApiError, ErrorCode};
 use quayvox_control::{MAX_REQUEST_SIZE, Outcome, Refusal, RejectionKind, Request};
 use quayvox_node::Waker;
+use quayvox_node::renewal::CheckRequest;
 use quayvox_protocol::access::AlertId;
-use quayvox_routing::Revision;
+use quayvox_routing::{NodeId, Revision};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 
 use crate::audit_archive::{ArchiveProgress, ArchiveStatus, OVERDUE_MESSAGE};
@@ -27,6 +29,7 @@ pub enum Input {
     Read(oneshot::Sender<Outcome>),
     AcknowledgeAlert { id: AlertId, dispatcher_name: String },
     SetArchiveStatus(ArchiveStatus),
+    RequestChecks(BTreeMap<NodeId, CheckRequest>),
     ForceRecovery,
     BeginShutdown,
 }

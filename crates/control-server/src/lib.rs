@@ -1,12 +1,14 @@
 //! The control node process. One thread drives the Raft state machine and publishes immutable
 //! copies of its state; a Tokio runtime serves the HTTPS API from those copies.
 
+mod administration_archive;
 mod analysis;
 mod archive_verification;
 mod audit_archive;
 mod authorities;
 mod backup;
 mod board;
+mod check_requests;
 mod cluster_clock;
 mod driver;
 #[cfg(test)]
@@ -72,6 +74,7 @@ struct Server {
     api_hosts: Vec<String>,
     authorities: Arc<Authorities>,
     board: board::Board,
+    check_requests: check_requests::CheckRequests,
     previews: previews::PreviewSnapshots,
     name_changes: analysis::name_history::NameChangeCache,
     sign_in_limiter: SignInLimiter,
@@ -101,7 +104,10 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         .with_context(|| format!("cannot use data_dir {}", config.data_dir.display()))?;
     let (listed, mut api_address) = control.get_addresses().unwrap_or((node.address, api_address));
     let address = config.find_node_address(&Node { address: listed, ..node.clone() });
-    if api_address.ip() == listed.ip() {
+    let mut api_host = api_address.ip();
+    if api_host == listed.ip() {
+        // Behind NAT, clients do not use the address of `listen`.
+        api_host = address.ip();
         // `listen` names the new address of a host that has moved while the node was down.
         let moved = config.listen.filter(|_| !is_local_address(&address));
         api_address.set_ip(moved.unwrap_or(address).ip());
@@ -118,6 +124,9 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         Some(authorities.clone()),
         Some(&quayvox_node::HttpsControlApi),
     )?;
+    if config.listen.is_none() {
+        renewal.report_address(address);
+    }
     let mut state = state::NodeState { seed_topology: credentials.topology, ..Default::default() };
     state.soft.quality = QualityStore::new(&config.data_dir).load_history();
     state.soft.sightings = soft_state::sightings::Sightings::load_file(&config.data_dir);
@@ -132,7 +141,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     let listener = runtime
         .block_on(TcpListener::bind(api_listen))
         .with_context(|| format!("cannot bind the API's address {api_listen}"))?;
-    api_hosts.push(api_address.ip().to_string());
+    api_hosts.push(api_host.to_string());
     let server = Arc::new(Server {
         control,
         api_hosts,
@@ -140,6 +149,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         authorities,
         board: board::Board::default(),
         previews: previews::PreviewSnapshots::default(),
+        check_requests: Default::default(),
         name_changes: Default::default(),
         sign_in_limiter: SignInLimiter::default(),
         recorders,

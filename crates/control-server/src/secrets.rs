@@ -3,18 +3,33 @@
 use std::num::NonZeroU32;
 
 use data_encoding::BASE64_NOPAD;
-use ring::{hmac, pbkdf2};
+use ring::{digest, hmac, pbkdf2};
 
+const RETIRED_SECRET_PREFIX: &str = "retired-secret: ";
 const PASSWORD_HASH_PREFIX: &str = "$pbkdf2-sha256$i=";
 const PASSWORD_ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(600_000).unwrap();
 
 /// A key that all control nodes share. A secret derived from a request's idempotency key is the
 /// same on each retry, whichever node serves it, and so matches the hash that was committed.
+#[derive(Clone)]
 pub struct ClusterSecret(hmac::Key);
 
 impl ClusterSecret {
     pub fn new(ca_private_key: &str) -> Self {
         Self(hmac::Key::new(hmac::HMAC_SHA256, ca_private_key.as_bytes()))
+    }
+
+    /// Returns a line that holds the secret of `ca_private_key`, and does not reveal that key. HMAC
+    /// replaces a key of over 64 bytes, such as any PEM key, with its hash.
+    pub(crate) fn format_retired(ca_private_key: &str) -> String {
+        let hash = digest::digest(&digest::SHA256, ca_private_key.as_bytes());
+        format!("{RETIRED_SECRET_PREFIX}{}", BASE64_NOPAD.encode(hash.as_ref()))
+    }
+
+    pub(crate) fn parse_retired(line: &str) -> Option<Self> {
+        let hash =
+            BASE64_NOPAD.decode(line.strip_prefix(RETIRED_SECRET_PREFIX)?.as_bytes()).ok()?;
+        Some(Self(hmac::Key::new(hmac::HMAC_SHA256, &hash)))
     }
 
     pub fn derive_bytes<const N: usize>(&self, purpose: &str, inputs: &[&[u8]]) -> [u8; N] {
@@ -24,6 +39,19 @@ impl ClusterSecret {
             context.update(input);
         }
         *context.sign().as_ref().first_chunk().expect("N is at most 32")
+    }
+}
+
+/// Yields unpredictable bytes that are the same for each attempt of `actor` with `key`.
+pub struct RequestSecret<'a> {
+    pub secret: &'a ClusterSecret,
+    pub actor: &'a str,
+    pub key: &'a str,
+}
+
+impl RequestSecret<'_> {
+    pub fn derive_bytes<const N: usize>(&self, purpose: &str) -> [u8; N] {
+        self.secret.derive_bytes(purpose, &[self.actor.as_bytes(), self.key.as_bytes()])
     }
 }
 

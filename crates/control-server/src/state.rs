@@ -21,6 +21,8 @@ use crate::soft_state::SoftState;
 #[derive(Clone, Default)]
 pub struct NodeState {
     pub replicated: State,
+    /// See [`quayvox_control::Control::get_revocation_preview`].
+    pub revocation_preview: Option<State>,
     pub status: Status,
     pub soft: SoftState,
     pub recorders: crate::recordings::health::RecorderReports,
@@ -32,6 +34,7 @@ pub struct NodeState {
     /// From the credentials file; it names the nodes while the disk is empty.
     pub seed_topology: Arc<Topology>,
     pub archive_status: ArchiveStatus,
+    pub displaced_segments: crate::audit_archive::SegmentQueue,
     pub accepts_requests: bool,
     pub is_shutting_down: bool,
 }

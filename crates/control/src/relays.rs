@@ -42,6 +42,7 @@ struct RelayLink {
     sent: Option<Revision>,
     /// The digest of the newest rejection that a subscriber has been sent.
     sent_rejection: Option<u64>,
+    sent_administration_time_ms: Option<i64>,
     /// The value of `Relays::bulk_count` at this relay's last paced update.
     bulk_sequence: u64,
 }
@@ -181,6 +182,7 @@ impl Relays {
                 is_subscribed: false,
                 sent: None,
                 sent_rejection: None,
+                sent_administration_time_ms: None,
                 bulk_sequence: 0,
             };
             if let Some(RelayLink { connection, .. }) = self.links.insert(relay, link) {
@@ -262,7 +264,23 @@ impl Relays {
             let mut digests = Vec::from_iter(unsent);
             digests.reverse();
             if !digests.is_empty() {
-                let message = ControlToRelay::Rejections(RejectionDigests { digests }).into_bytes();
+                let rejections = RejectionDigests { digests, administration_time_ms: None };
+                let message = ControlToRelay::Rejections(rejections).into_bytes();
+                self.commands
+                    .push_back(TransportCommand::Send { connection: link.connection, message });
+            }
+        }
+    }
+
+    /// See [`RejectionDigests::administration_time_ms`].
+    pub fn distribute_administration_time(&mut self, time_ms: i64) {
+        let administration_time_ms = Some(time_ms);
+        for link in self.links.values_mut() {
+            if link.report.is_some_and(|(report, _)| report.is_current)
+                && link.sent_administration_time_ms.replace(time_ms) != administration_time_ms
+            {
+                let rejections = RejectionDigests { digests: Vec::new(), administration_time_ms };
+                let message = ControlToRelay::Rejections(rejections).into_bytes();
                 self.commands
                     .push_back(TransportCommand::Send { connection: link.connection, message });
             }

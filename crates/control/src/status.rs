@@ -68,6 +68,7 @@ pub struct PeerStatus {
     /// The last one that the peer reported.
     pub revision: Option<Revision>,
     pub disk_health: DiskHealth,
+    pub is_archive_failing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -83,6 +84,8 @@ pub enum Event {
         term: u64,
     },
     Recovered,
+    /// The segment has left the audit log.
+    AuditSegmentDisplaced(std::sync::Arc<crate::AuditSegment>),
     /// The Unix time in a heartbeat of `node`.
     PeerClock {
         node: NodeId,

@@ -136,6 +136,8 @@ pub(crate) struct Heartbeat {
     /// The newest `Request::rules_version` that the sender implements; 0 before version 3.
     #[prost(uint32, tag = 23)]
     pub rules_version: u32,
+    #[prost(bool, tag = 24)]
+    pub is_archive_failing: bool,
 }
 
 /// What one node hears from the relays. The node with the greatest should lead a verification.

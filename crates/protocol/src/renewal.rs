@@ -18,6 +18,10 @@ pub struct CredentialsCheck {
     pub signature: Vec<u8>,
     /// Of the same fields, by `device_key`.
     pub device_signature: Vec<u8>,
+    /// The address to which a node has followed its DNS name. It is not signed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub moved_address: Option<std::net::SocketAddr>,
 }
 
 /// The answer to a [`CredentialsCheck`].

@@ -57,8 +57,8 @@ pub fn run_recorder(config: &NodeConfig) -> anyhow::Result<()> {
     let topology = fetch_newest_topology(&credentials);
     let node = node.and_then(|node| topology.nodes.get(&node.id).cloned());
     let node = node.context("the recorder was removed from its cluster")?;
-    let socket =
-        bind_server_socket(config.resolve_listen_address(config.find_node_address(&node)))?;
+    let address = config.find_node_address(&node);
+    let socket = bind_server_socket(config.resolve_listen_address(address))?;
     let store = open_store(config)?;
     abort_on_panic();
     let clock = Clock::new();
@@ -72,6 +72,9 @@ pub fn run_recorder(config: &NodeConfig) -> anyhow::Result<()> {
         Some(store.keys.keyring.clone()),
         Some(&quayvox_node::HttpsControlApi),
     )?;
+    if config.listen.is_none() {
+        renewal.report_address(address);
+    }
     let monitor = Arc::new(RecorderMonitor::default());
     if let Some(address) = config.monitoring_listen {
         spawn_monitoring_server(address, monitor.clone())?;

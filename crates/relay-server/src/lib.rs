@@ -105,6 +105,9 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
         Some(settings.keyring),
         Some(&quayvox_node::HttpsControlApi),
     )?;
+    if config.listen.is_none() {
+        renewal.report_address(settings.listen);
+    }
     CoordinatorThread {
         coordinator,
         clock,

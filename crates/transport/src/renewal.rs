@@ -9,6 +9,7 @@ mod proof;
 mod resolver;
 mod worker;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use quayvox_protocol::renewal::{CredentialsCheck, CredentialsUpdate};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
 use quayvox_routing::operation::RotateAuthority;
-use quayvox_routing::{Node, NodeId, SiteId, Topology};
+use quayvox_routing::{HeadsetId, Node, NodeId, SiteId, Topology, UserId};
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +59,26 @@ pub trait KeyHolder: Send + Sync {
     }
 }
 
-/// Passes between a headset and a relay, as JSON. An unknown kind is ignored.
+/// The devices whose check a rotation waits for. A relay prompts those that it is connected to.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CheckRequest {
+    /// A device checks once for consecutive requests with the same `id`.
+    pub id: String,
+    pub nodes: BTreeSet<NodeId>,
+    pub headsets: BTreeSet<(UserId, HeadsetId)>,
+}
+
+impl CheckRequest {
+    fn includes_device(&self, device: Identity) -> bool {
+        match device {
+            Identity::Relay(node) | Identity::Recorder(node) => self.nodes.contains(&node),
+            Identity::Headset { user, headset } => self.headsets.contains(&(user, headset)),
+            Identity::Control(_) => false,
+        }
+    }
+}
+
+/// Passes between a relay and its peers, as JSON. An unknown kind is ignored.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum ServiceMessage {
@@ -66,6 +86,7 @@ enum ServiceMessage {
     Topology(Arc<Topology>),
     /// Asks for a `Check`, unless the headset has sent one for this step. It omits the certificates.
     Prompt(RotateAuthority),
+    RequestChecks(CheckRequest),
     Check(CredentialsCheck),
     Answer(Result<CredentialsUpdate, String>),
 }
@@ -105,6 +126,8 @@ pub struct Renewal {
     discovered_topology: Option<Arc<Topology>>,
     was_link_up: bool,
     prompter: Prompter,
+    /// Stands for the last `CheckRequest` in prompts, until the rotation's next step.
+    requested_step: Option<RotateAuthority>,
     /// When to close each connection that predates the retirement of a CA; the earliest is last.
     close_times: Vec<(LocalTime, ConnectionId)>,
 }
@@ -133,6 +156,7 @@ impl Renewal {
             discovered_topology: None,
             was_link_up: false,
             prompter: create_prompter(identity, &credentials.topology),
+            requested_step: None,
             close_times: Vec::new(),
         };
         let file = CredentialsFile::new(path, credentials, key_holder);
@@ -153,13 +177,14 @@ impl Renewal {
         if topology.revision > self.topology.revision {
             if topology.rotation != self.topology.rotation {
                 self.prompter = create_prompter(self.identity, topology);
+                self.requested_step = None;
             }
             self.topology = topology.clone();
             let _ = self.inputs.send(Input::Topology(topology.clone()));
         }
         while let Some((connection, payload)) = transport.poll_service_message() {
             if let Ok(message) = serde_json::from_slice(&payload)
-                && let Some(reply) = self.handle_message(connection, message)
+                && let Some(reply) = self.handle_message(connection, message, transport)
             {
                 transport.handle_command(now, reply.to_command(connection));
             }
@@ -168,7 +193,7 @@ impl Renewal {
         while let Ok(output) = self.outputs.try_recv() {
             self.handle_output(now, output, transport);
         }
-        if let Some(rotation) = &self.topology.rotation
+        if let Some(rotation) = self.requested_step.as_ref().or(self.topology.rotation.as_ref())
             && let Some(connection) =
                 self.prompter.poll_connection(now, || transport.collect_headset_connections())
         {
@@ -179,6 +204,30 @@ impl Renewal {
         if let Some((_, connection)) = self.close_times.pop_if(|(time, _)| *time <= now) {
             transport.abort_connection(now, connection, "the CA was rotated");
         }
+    }
+
+    /// For a control node. Sends each connected relay its entry of `requests`.
+    pub fn request_checks(
+        now: LocalTime,
+        transport: &mut QuicTransport,
+        requests: &BTreeMap<NodeId, CheckRequest>,
+    ) {
+        for (connection, peer) in Vec::from_iter(transport.iter_peers()) {
+            if let Identity::Relay(relay) = peer
+                && let Some(request) = requests.get(&relay).cloned()
+            {
+                transport.handle_command(
+                    now,
+                    ServiceMessage::RequestChecks(request).to_command(connection),
+                );
+            }
+        }
+    }
+
+    /// For a node that has bound the `address` at which peers reach it. If that came from its DNS
+    /// name, the control group stores it.
+    pub fn report_address(&self, address: SocketAddr) {
+        let _ = self.inputs.send(Input::Address(address));
     }
 
     /// For a headset. While `is_link_up` is false, it asks each known relay address and name, and the
@@ -222,6 +271,7 @@ impl Renewal {
         &mut self,
         connection: ConnectionId,
         message: ServiceMessage,
+        transport: &QuicTransport,
     ) -> Option<ServiceMessage> {
         match (message, self.identity) {
             (ServiceMessage::GetTopology(site), Identity::Relay(_)) => {
@@ -235,7 +285,13 @@ impl Renewal {
             (ServiceMessage::Topology(topology), Identity::Headset { .. }) => {
                 self.record_topology(topology)
             }
-            (ServiceMessage::Prompt(step), Identity::Headset { .. }) => {
+            (ServiceMessage::RequestChecks(request), Identity::Relay(_)) => {
+                let mut peers = transport.iter_peers();
+                peers
+                    .find(|(id, peer)| *id == connection && matches!(peer, Identity::Control(_)))?;
+                self.prompt_devices(&request, transport);
+            }
+            (ServiceMessage::Prompt(step), Identity::Headset { .. } | Identity::Recorder(_)) => {
                 let _ = self.inputs.send(Input::Prompt(step));
             }
             (ServiceMessage::Answer(answer), Identity::Headset { .. }) => {
@@ -244,6 +300,17 @@ impl Renewal {
             _ => {}
         }
         None
+    }
+
+    fn prompt_devices(&mut self, request: &CheckRequest, transport: &QuicTransport) {
+        let step = RotateAuthority { authority: request.id.clone(), ..RotateAuthority::default() };
+        if request.includes_device(self.identity) {
+            let _ = self.inputs.send(Input::Prompt(step.clone()));
+        }
+        let peers = transport.iter_peers().filter(|(_, peer)| request.includes_device(*peer));
+        if self.prompter.queue_if_idle(peers.map(|(connection, _)| connection)) {
+            self.requested_step = Some(step);
+        }
     }
 
     fn record_topology(&mut self, topology: Arc<Topology>) {

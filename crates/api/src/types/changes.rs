@@ -182,6 +182,19 @@ pub struct AuditPage {
     pub records: Vec<AuditRecord>,
     /// If true, continue from the last record's version with `after` or `before`.
     pub has_more: bool,
+    /// Those between `after` and `before`, oldest first. Any change in them may match the search.
+    #[serde(default)]
+    pub gaps: Vec<AuditGap>,
+}
+
+/// Consecutive versions whose records the cluster does not hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AuditGap {
+    pub first_version: Version,
+    pub last_version: Version,
+    /// Of `last_version`.
+    pub lineage: Lineage,
+    pub summary: String,
 }
 
 /// A change to accounts, tokens or schedules, or a restore. It has no version.

@@ -94,6 +94,10 @@ pub enum ProblemKind {
     LineFull,
     DiskFailing,
     DiskDamaged,
+    /// A control node cannot write its audit archive.
+    ArchiveFailing,
+    /// The control disks rolled back, and lost data that no relay holds.
+    DataLost,
     /// A recorder stores nothing.
     RecorderDiskFull,
     Forked,
@@ -153,6 +157,7 @@ impl ProblemKind {
             | Self::LineFull
             | Self::DiskFailing
             | Self::DiskDamaged
+            | Self::ArchiveFailing
             | Self::RecorderDiskFull
             | Self::NodeStalled
             | Self::Forked => Severity::Critical,

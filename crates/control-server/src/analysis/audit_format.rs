@@ -2,9 +2,9 @@
 
 use data_encoding::HEXLOWER;
 use jiff::tz::TimeZone;
-use quayvox_api::types::AuditRecord;
+use quayvox_api::types::{AuditGap, AuditRecord};
 use quayvox_control as control;
-use quayvox_routing::{Revision, describe_operation, summarize_operations};
+use quayvox_routing::{Revision, Version, describe_operation, summarize_operations};
 
 use super::to_timestamp;
 
@@ -37,6 +37,18 @@ pub fn describe_record(
     })
 }
 
+/// Takes an item of [`control::State::iter_audit_gaps`].
+pub fn describe_gap((after, last): (Revision, Revision)) -> AuditGap {
+    // A restore under version 0.2.0 went back to its backup's version.
+    let (first_version, last_version) =
+        (Version(after.version.0 + 1).min(last.version), last.version);
+    let summary = format!(
+        "gap: versions {first_version} to {last_version} have no audit record here; they were archived, \
+         or lost in a rollback, a restore or disk damage"
+    );
+    AuditGap { first_version, last_version, lineage: last.lineage, summary }
+}
+
 /// Returns `text` in a form that a spreadsheet does not evaluate.
 pub fn escape_formula(text: &str) -> String {
     let is_formula = text.trim_start().starts_with(['=', '+', '-', '@']);
@@ -44,9 +56,10 @@ pub fn escape_formula(text: &str) -> String {
 }
 
 /// With a `zone`, the file is for a spreadsheet, like a roster: it has semicolons and local times.
-/// Without one, it has commas and UTC.
+/// Without one, it has commas and UTC. Each of `gaps` is a row after the records.
 pub fn write_csv(
     records: impl Iterator<Item = AuditRecord>,
+    gaps: &[AuditGap],
     zone: Option<TimeZone>,
 ) -> csv::Result<Vec<u8>> {
     let delimiter = if zone.is_some() { b';' } else { b',' };
@@ -70,6 +83,10 @@ pub fn write_csv(
         for description in &descriptions {
             writer.write_record(fields.iter().chain([description]).chain(&offset))?;
         }
+    }
+    for AuditGap { lineage, last_version, summary, .. } in gaps {
+        let fields = ["unknown", &lineage.to_string(), &last_version.to_string(), "", summary];
+        writer.write_record(fields.into_iter().chain(zone.as_ref().map(|_| "")))?;
     }
     Ok(writer.into_inner().map_err(csv::IntoInnerError::into_error)?)
 }

@@ -12,12 +12,13 @@ use quayvox_control::{
     TOKEN_ACTOR_PREFIX, Token,
 };
 use quayvox_protocol::distribution::STATUS_INTERVAL;
-use quayvox_routing::{Operation, Revision, SiteId, Snapshot};
+use quayvox_routing::{Operation, Revision, Role, SiteId, Snapshot};
 
 use super::extract::Authenticated;
-use super::session::verify_session_token;
+use super::session::{VerifySessionError, verify_session_token};
 use super::{HttpError, HttpResult, Peer};
 use crate::Server;
+use crate::secrets::{ClusterSecret, RequestSecret};
 use crate::state::NodeState;
 
 pub struct Caller {
@@ -44,7 +45,12 @@ pub fn get_bearer_token(parts: &Parts) -> HttpResult<&str> {
 }
 
 /// Accepts an API token or a session token.
-pub fn authenticate_token(server: &Arc<Server>, state: &State, text: &str) -> HttpResult<Caller> {
+pub fn authenticate_token(
+    server: &Arc<Server>,
+    state: &NodeState,
+    text: &str,
+) -> HttpResult<Caller> {
+    let (is_preview, state) = (state.revocation_preview.is_some(), state.get_credential_state());
     let (server, now, bearer_token) = (server.clone(), server.control.get_time(), text.into());
     if let Some(token) = state.find_token(text, now.as_millisecond()) {
         let (actor, permissions) = (format!("{TOKEN_ACTOR_PREFIX}{}", token.name), token.clone());
@@ -52,6 +58,10 @@ pub fn authenticate_token(server: &Arc<Server>, state: &State, text: &str) -> Ht
         return Ok(Caller { server, actor, permissions, session: None, credential, bearer_token });
     }
     let session = verify_session_token(&server.authorities.get_local().secret, state, text, now)
+        .and_then(|session| match is_preview && state.lists_session_end(&session.id) {
+            true => Err(VerifySessionError::Ended),
+            false => Ok(session),
+        })
         .map_err(|error| HttpError::new(ErrorCode::Unauthenticated, error))?;
     let account = state.find_account(&session.account).expect("a valid session has an account");
     let Account { name, role, sites, .. } = Account::clone(account);
@@ -63,6 +73,11 @@ pub fn authenticate_token(server: &Arc<Server>, state: &State, text: &str) -> Ht
 }
 
 impl NodeState {
+    /// Returns the state with each revocation that this node or its relays know.
+    pub fn get_credential_state(&self) -> &State {
+        self.revocation_preview.as_ref().unwrap_or(&self.replicated)
+    }
+
     /// Returns whether the node may authenticate with no majority. Each revocation takes a version, so
     /// a disk that may be old knows every revocation that its relays know, unless one is ahead of it.
     pub fn has_current_credentials(&self) -> bool {
@@ -71,6 +86,17 @@ impl NodeState {
                 .evidence
                 .find_newest_revision()
                 .is_some_and(|newest| newest <= self.snapshot.revision)
+            || (!self.status.is_recovering && self.is_confirmed_by_each_site())
+    }
+
+    /// After a reboot of every node, no relay is current while one is missing. Every voter has then
+    /// answered a node that is not recovering, and one relay of each site must agree with it.
+    fn is_confirmed_by_each_site(&self) -> bool {
+        let (topology, own) = (&self.snapshot.topology, Some(self.snapshot.revision));
+        let relays = topology.iter_nodes(Role::Relay);
+        let reports = relays.filter_map(|relay| self.soft.get_relay_report(relay.id));
+        self.evidence.collect_unreachable_sites(topology).is_empty()
+            && reports.filter_map(|report| report.revision).map(Revision::from).max() == own
     }
 }
 
@@ -130,7 +156,7 @@ impl Caller {
         if is_allowed { Ok(self.get_state()) } else { self.read_state().await }
     }
 
-    pub fn check_token(&self, state: &State) -> HttpResult<()> {
+    pub fn check_token(&self, state: &NodeState) -> HttpResult<()> {
         authenticate_token(&self.server, state, &self.bearer_token).map(drop)
     }
 
@@ -156,13 +182,32 @@ impl Caller {
         self.server.control.submit_request(request).await
     }
 
-    /// Returns unpredictable bytes that are the same for each attempt with this caller's `key`.
-    pub fn derive_bytes<const N: usize>(&self, purpose: &str, key: &str) -> [u8; N] {
-        self.server
-            .authorities
-            .get_local()
-            .secret
-            .derive_bytes(purpose, &[self.actor.as_bytes(), key.as_bytes()])
+    /// Submits a command that depends on the cluster's secret, and returns the value that came with
+    /// it. A rotation of the CA changes that secret, so a retry takes the one of its first attempt.
+    pub async fn submit_derived_command<T>(
+        &self,
+        key: &str,
+        build_command: impl Fn(RequestSecret) -> HttpResult<(Command, T)>,
+    ) -> HttpResult<(Revision, T)> {
+        let build_attempt = |secret: &ClusterSecret| {
+            build_command(RequestSecret { secret, actor: &self.actor, key })
+        };
+        let has_conflict = |command: &Command| {
+            let request =
+                Request { actor: self.actor.clone(), ..Request::new(key, command.clone()) };
+            self.get_state().has_key_conflict(&request)
+        };
+        let (command, value) = build_attempt(&self.server.authorities.get_local().secret)?;
+        let result = self.submit_command(key, command.clone()).await;
+        if result.is_err() && has_conflict(&command) {
+            for secret in self.server.authorities.collect_secrets() {
+                let (command, value) = build_attempt(&secret)?;
+                if !has_conflict(&command) {
+                    return Ok((self.submit_command(key, command).await?, value));
+                }
+            }
+        }
+        Ok((result?, value))
     }
 
     pub fn require_role(&self, required: AccessRole) -> HttpResult<()> {

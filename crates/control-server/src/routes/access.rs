@@ -14,7 +14,7 @@ use tokio::task::block_in_place;
 use super::directory::require_site;
 use super::prelude::*;
 use super::{compute_expiry, to_timestamp};
-use crate::secrets::hash_password;
+use crate::secrets::{RequestSecret, hash_password};
 
 pub const API_TOKEN_PREFIX: &str = "qvt1_";
 const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
@@ -50,8 +50,7 @@ async fn put_account(
     caller: Admin,
     Json(request): Json<AccountRequest>,
 ) -> JsonResult<Vec<Principal>> {
-    let account = build_account(&caller, &request).await?;
-    caller.submit_command(&request.key, Command::PutAccount(account)).await?;
+    submit_account(&caller, &request, Command::PutAccount).await?;
     Ok(describe_accounts(&caller.get_state()))
 }
 
@@ -62,8 +61,7 @@ async fn create_account(
     caller: Admin,
     Json(request): Json<AccountRequest>,
 ) -> JsonResult<Vec<Principal>> {
-    let account = build_account(&caller, &request).await?;
-    caller.submit_command(&request.key, Command::CreateAccount(account)).await?;
+    submit_account(&caller, &request, Command::CreateAccount).await?;
     Ok(describe_accounts(&caller.get_state()))
 }
 
@@ -81,9 +79,13 @@ async fn update_account(
         target: AccountTarget { name: resolve_account_name(&state, &name), base_version },
         role: role.map(|role| ROLES[role as usize].1.into()),
         sites: site_ids.map(|ids| SiteList { ids }),
-        password_hash: hash_new_password(&caller, &key, password.as_deref())?,
+        password_hash: None,
     };
-    caller.submit_command(&key, Command::UpdateAccount(update)).await?;
+    let build_command = |secret: RequestSecret| {
+        let password_hash = hash_new_password(&secret, password.as_deref())?;
+        Ok((Command::UpdateAccount(AccountUpdate { password_hash, ..update.clone() }), ()))
+    };
+    caller.submit_derived_command(&key, build_command).await?;
     Ok(describe_accounts(&caller.get_state()))
 }
 
@@ -118,17 +120,20 @@ async fn add_token(caller: Admin, Json(request): Json<TokenRequest>) -> JsonResu
     let expires_at_ms = lifetime_s
         .map(|lifetime_s| compute_expiry(&caller.server, lifetime_s, MAX_TOKEN_LIFETIME_S))
         .transpose()?;
-    let secret = caller.derive_bytes::<24>(&format!("API token {role} {sites:?} {name}"), &key);
-    let token = format!("{API_TOKEN_PREFIX}{}", HEXLOWER.encode(&secret));
-    let record = Token {
-        hash: hash_token(&token),
-        name: normalize_spacing(&name).into(),
-        role,
-        sites,
-        expires_at_ms,
-        ..Token::default()
+    let build_command = |secret: RequestSecret| {
+        let secret = secret.derive_bytes::<24>(&format!("API token {role} {sites:?} {name}"));
+        let token = format!("{API_TOKEN_PREFIX}{}", HEXLOWER.encode(&secret));
+        let record = Token {
+            hash: hash_token(&token),
+            name: normalize_spacing(&name).into(),
+            role,
+            sites: sites.clone(),
+            expires_at_ms,
+            ..Token::default()
+        };
+        Ok((Command::AddToken(record), token))
     };
-    caller.submit_command(&key, Command::AddToken(record)).await?;
+    let (_, token) = caller.submit_derived_command(&key, build_command).await?;
     let state = caller.get_state();
     let stored = state
         .principals
@@ -149,8 +154,11 @@ async fn revoke_token(
     Ok(describe_tokens(&caller.get_state()))
 }
 
-async fn build_account(caller: &Caller, request: &AccountRequest) -> HttpResult<Account> {
-    let password_hash = hash_new_password(caller, &request.key, request.password.as_deref())?;
+async fn submit_account(
+    caller: &Caller,
+    request: &AccountRequest,
+    to_command: fn(Account) -> Command,
+) -> HttpResult<()> {
     let (role, sites) = resolve_permissions(caller, request.role, &request.sites).await?;
     let state = caller.get_state();
     let name = resolve_account_name(&state, &request.name);
@@ -159,8 +167,13 @@ async fn build_account(caller: &Caller, request: &AccountRequest) -> HttpResult<
         let message = format!("name must not start with {prefix:?}, got {name:?}");
         return Err(HttpError::invalid(message));
     }
-    let password_hash = password_hash.unwrap_or_default();
-    Ok(Account { name, role, sites, password_hash, ..Account::default() })
+    let account = Account { name, role, sites, ..Account::default() };
+    let build_command = |secret: RequestSecret| {
+        let password_hash =
+            hash_new_password(&secret, request.password.as_deref())?.unwrap_or_default();
+        Ok((to_command(Account { password_hash, ..account.clone() }), ()))
+    };
+    caller.submit_derived_command(&request.key, build_command).await.map(drop)
 }
 
 /// Returns `name` with normalized spacing, or as an existing account spaces it.
@@ -178,18 +191,14 @@ pub fn resolve_account_name(state: &NodeState, name: &str) -> String {
     irregular.cloned().unwrap_or(name.into())
 }
 
-fn hash_new_password(
-    caller: &Caller,
-    key: &str,
-    password: Option<&str>,
-) -> HttpResult<Option<String>> {
+fn hash_new_password(secret: &RequestSecret, password: Option<&str>) -> HttpResult<Option<String>> {
     let Some(password) = password else { return Ok(None) };
     let length = password.chars().count();
     if !PASSWORD_LENGTHS.contains(&length) {
         let message = format!("password must have {PASSWORD_LENGTHS:?} characters, got {length}");
         return Err(HttpError::invalid(message));
     }
-    Ok(Some(block_in_place(|| hash_password(password, caller.derive_bytes("password salt", key)))))
+    Ok(Some(block_in_place(|| hash_password(password, secret.derive_bytes("password salt")))))
 }
 
 /// Returns the stored forms of `role` and `sites`.

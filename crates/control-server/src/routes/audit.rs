@@ -8,7 +8,7 @@ use tokio::task::block_in_place;
 use super::prelude::*;
 use super::{build_text_filter, to_timestamp};
 use crate::analysis::audit_filter::AuditFilter;
-use crate::analysis::audit_format::{describe_record, write_csv};
+use crate::analysis::audit_format::{describe_gap, describe_record, write_csv};
 
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 10_000;
@@ -38,7 +38,8 @@ async fn search_changes(caller: Caller, Query(query): Query<AuditQuery>) -> Http
             operation_count += record.operations.len();
             records.push(record);
         }
-        Json(AuditPage { records, has_more: matches.next().is_some() }).into_response()
+        let gaps = collect_gaps(&state, &query);
+        Json(AuditPage { records, has_more: matches.next().is_some(), gaps }).into_response()
     }))
 }
 
@@ -56,13 +57,38 @@ async fn search_administration_log(
         is_in_period(&query, record.time_ms)
             && (has_text(&record.actor) || has_text(&record.summary))
     });
-    let records = records.take(limit).map(|record| AdministrationRecord {
+    let records = records.map(|record| AdministrationRecord {
         actor: record.actor.clone(),
         time: to_timestamp(record.time_ms),
         time_unknown: record.is_time_unknown,
         summary: record.summary.clone(),
     });
-    Ok(Json(records.collect()))
+    let gap = describe_dropped_records(&state).filter(|gap| query.since <= Some(gap.time));
+    Ok(Json(records.chain(gap).take(limit).collect()))
+}
+
+/// Returns a record that stands for those which have left the administration log.
+fn describe_dropped_records(state: &NodeState) -> Option<AdministrationRecord> {
+    let dropped_count = state.administration_log.get_indexes().start;
+    let oldest = state.administration_log.iter().next().filter(|_| dropped_count > 0)?;
+    Some(AdministrationRecord {
+        actor: "archive".into(),
+        time: to_timestamp(oldest.time_ms),
+        time_unknown: false,
+        summary: format!(
+            "gap: {dropped_count} older records are only in data_dir/audit-archive of the control nodes that held them"
+        ),
+    })
+}
+
+fn collect_gaps(state: &NodeState, query: &AuditQuery) -> Vec<AuditGap> {
+    let last_earlier = query.since.and_then(|since| find_last_change_before(state, since));
+    let gaps = state.iter_audit_gaps().filter(|(_, last)| Some(*last) > last_earlier);
+    let gaps = gaps.map(describe_gap).filter(|gap| {
+        query.after.is_none_or(|after| gap.last_version > after)
+            && query.before.is_none_or(|before| gap.first_version < before)
+    });
+    gaps.collect()
 }
 
 /// Export each matching operation as a CSV row; `limit` does not apply
@@ -73,7 +99,13 @@ async fn export_audit(caller: Caller, Query(query): Query<AuditQuery>) -> HttpRe
     let zone =
         query.time_zone.as_deref().map(parse_time_zone).transpose().map_err(HttpError::invalid)?;
     let query = AuditQuery { max_operation_count: None, ..query };
-    let csv = block_in_place(|| write_csv(iter_matching_changes(&caller, &state, &query), zone));
+    let csv = block_in_place(|| {
+        write_csv(
+            iter_matching_changes(&caller, &state, &query),
+            &collect_gaps(&state, &query),
+            zone,
+        )
+    });
     let csv = csv.expect("writing to a Vec cannot fail");
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
 }

@@ -21,6 +21,7 @@ use super::{compute_expiry, to_timestamp};
 use crate::Server;
 use crate::analysis::safety::SafetyRisks;
 use crate::authorities::TrustPolicy;
+use crate::secrets::RequestSecret;
 use crate::state::NodeState;
 
 const DEFAULT_TOKEN_LIFETIME_S: u64 = 24 * 3600;
@@ -76,24 +77,28 @@ async fn issue_credentials(
             format!("users must have 1 to {MAX_CREDENTIALS_COUNT} entries, got {}", users.len());
         return Err(HttpError::invalid(message));
     }
-    let first_id = u32::from_be_bytes(caller.derive_bytes("headset id", &key));
     let state = caller.read_state().await?;
-    let resolver = NameResolver::new(&state.snapshot);
     let is_retry = state.has_key(&caller.actor, &key);
-    let (mut operations, mut enrolled_ids) = (Vec::new(), HashMap::new());
-    for (index, name) in (0..).zip(users) {
-        let name = resolver.resolve_reference(EntityKind::User, &name).into_owned();
-        let user = state.snapshot.find_user(&name).cloned().unwrap_or_default();
-        let enrolled = enrolled_ids.entry(user.id).or_insert_with(|| user.headsets.clone());
-        let headset = choose_headset_id(first_id.wrapping_add(index << 8), enrolled);
-        enrolled.push(headset);
-        operations.push(AddHeadset { user: name, headset: headset.0 });
-    }
-    let change = Change::from_iter(operations.clone());
-    if !is_retry {
-        require_idle_units(&state, enrolled_ids.into_keys())?;
-    }
-    let revision = caller.submit_command(&key, &change).await?;
+    let build_command = |secret: RequestSecret| {
+        let resolver = NameResolver::new(&state.snapshot);
+        let first_id = u32::from_be_bytes(secret.derive_bytes("headset id"));
+        let (mut operations, mut enrolled_ids) = (Vec::new(), HashMap::new());
+        for (index, name) in (0..).zip(&users) {
+            let name = resolver.resolve_reference(EntityKind::User, name).into_owned();
+            let user = state.snapshot.find_user(&name).cloned().unwrap_or_default();
+            let enrolled = enrolled_ids.entry(user.id).or_insert_with(|| user.headsets.clone());
+            let headset = choose_headset_id(first_id.wrapping_add(index << 8), enrolled);
+            enrolled.push(headset);
+            operations.push(AddHeadset { user: name, headset: headset.0 });
+        }
+        let change = Change::from_iter(operations.clone());
+        if !is_retry {
+            require_idle_units(&state, enrolled_ids.into_keys())?;
+        }
+        Ok(((&change).into(), (operations, change)))
+    };
+    let (revision, (operations, change)) =
+        caller.submit_derived_command(&key, build_command).await?;
     caller.authorize_sites(&state.snapshot, &change.operations)?;
     let (server, state) = (&caller.server, caller.get_state());
     let policy = server.authorities.get_policy(&state.snapshot.topology);
@@ -161,23 +166,24 @@ async fn create_enrolment_token(
     };
     let lifetime_s = request.lifetime_s.unwrap_or(DEFAULT_TOKEN_LIFETIME_S);
     let expires_at_ms = compute_expiry(&caller.server, lifetime_s, MAX_TOKEN_LIFETIME_S)?;
-    let token = EnrolmentToken {
-        secret: caller.derive_bytes(&format!("enrolment token {user:?} {node:?}"), &request.key),
-        ca_fingerprint: compute_ca_fingerprint(
-            caller.server.authorities.get_local().issuer.get_certificate(),
-        ),
-        addresses: topology.iter_nodes(Role::Control).filter_map(|node| node.api_address).collect(),
+    let build_command = |secret: RequestSecret| {
+        let token = EnrolmentToken {
+            secret: secret.derive_bytes(&format!("enrolment token {user:?} {node:?}")),
+            ca_fingerprint: compute_ca_fingerprint(
+                caller.server.authorities.get_local().issuer.get_certificate(),
+            ),
+            addresses: topology
+                .iter_nodes(Role::Control)
+                .filter_map(|node| node.api_address)
+                .collect(),
+        };
+        let hash = hash_secret(&token);
+        let record =
+            control::EnrolmentToken { hash, user, node, expires_at_ms, ..Default::default() };
+        Ok((Command::AddEnrolmentToken(record), token))
     };
-    let hash = hash_secret(&token);
-    let record = control::EnrolmentToken {
-        hash: hash.clone(),
-        user,
-        node,
-        expires_at_ms,
-        ..Default::default()
-    };
-    caller.submit_command(&request.key, Command::AddEnrolmentToken(record)).await?;
-    let stored = caller.get_state().enrolments.tokens.get(&hash).cloned();
+    let (_, token) = caller.submit_derived_command(&request.key, build_command).await?;
+    let stored = caller.get_state().enrolments.tokens.get(&hash_secret(&token)).cloned();
     let stored = stored.ok_or_else(|| HttpError::reused_key(&request.key))?;
     Ok(Json(IssuedEnrolmentToken {
         token: token.to_string(),

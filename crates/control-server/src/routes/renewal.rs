@@ -1,14 +1,18 @@
 //! The endpoints that a node or headset calls with its own certificate.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
+
 use axum::Extension;
 use bytes::Bytes;
 use quayvox_api::types::*;
 use quayvox_control::{CertificateRecord, CertificateRecords, Command, Request};
 use quayvox_node::pki::{PkiError, Subject, decode_certificate};
-use quayvox_node::renewal::{sign_update, verify_check};
+use quayvox_node::renewal::{resolve_host, sign_update, verify_check};
 use quayvox_node::trust::{TrustBundle, TrustedAuthority, hash_certificate_key, hash_public_key};
 use quayvox_protocol::transport::Identity;
-use quayvox_routing::Topology;
+use quayvox_routing::operation::UpdateNode;
+use quayvox_routing::{Change, Topology};
 
 use super::credentials::require_member;
 use super::prelude::*;
@@ -75,6 +79,10 @@ async fn check_credentials(
         }
     }
 
+    if let Some(address) = check.moved_address.filter(|_| sender == identity) {
+        tokio::spawn(store_moved_address(server.0.clone(), identity, address));
+    }
+
     let next_issuer = if is_retiring { policy.select_issuer(identity) } else { issuer };
     let is_due = subject.is_renewal_due(now) || next_issuer.id != issuer.id;
     let certificate =
@@ -96,6 +104,36 @@ async fn check_credentials(
     };
     sign_update(&mut update, &check, &server.authorities.load_signer(issuer)?)?;
     Ok(Json(update))
+}
+
+/// Commits the `address` that a node has bound, if its DNS name has that in place of the listed one.
+/// Each node, headset and cluster file then has it in a DNS outage. The node repeats its report.
+async fn store_moved_address(server: Arc<Server>, identity: Identity, address: SocketAddr) {
+    let find_node = || {
+        let topology = server.control.get_state().snapshot.topology.clone();
+        topology.nodes.values().find(|node| Identity::from(*node) == identity).cloned()
+    };
+    let Some(node) = find_node() else { return };
+    let resolved = tokio::task::block_in_place(|| resolve_host(&node));
+    let is_moved = resolved.contains(&address) && !resolved.contains(&node.address);
+    // An operator may have updated the node during the lookup.
+    if !is_moved || find_node().as_ref() != Some(&node) {
+        return;
+    }
+    let api_address = node.api_address.filter(|listed| listed.ip() == node.address.ip());
+    let update = UpdateNode {
+        node: node.name.to_string(),
+        address: Some(address.to_string()),
+        api_address: api_address
+            .map(|listed| SocketAddr::new(address.ip(), listed.port()).to_string()),
+        ..UpdateNode::default()
+    };
+    let request = Request::new(quayvox_api::generate_key(), &Change::from_iter([update]));
+    if let Err(error) =
+        server.control.submit_request(Request { actor: "DNS".into(), ..request }).await
+    {
+        tracing::debug!(error = error.0.message, "cannot store the new address of {}", node.name);
+    }
 }
 
 /// Renew the certificate with which the client authenticated its TLS connection, under the oldest CA

@@ -24,7 +24,7 @@ pub fn build_router() -> ApiRouter {
 #[utoipa::path(get, path = "/v1/certificates", responses((status = OK, body = Vec<DeviceCertificate>)))]
 async fn list_certificates(caller: Caller) -> JsonResult<Vec<DeviceCertificate>> {
     let state = caller.read_state().await?;
-    Ok(Json(collect_devices(&state, |_, _| true)))
+    Ok(Json(collect_devices(&state, |_, _| true).1))
 }
 
 /// Get the phase of the CA's rotation, and the devices that its next phase waits for
@@ -122,11 +122,13 @@ fn build_status(caller: &Caller, state: &NodeState) -> RotationStatus {
                 && record.is_none_or(|record| record.issuer_id != newest_id)
         }
     };
+    let (identities, pending_devices) = collect_devices(state, is_pending);
+    caller.server.check_requests.request_checks(&caller.server.control, identities);
     RotationStatus {
         phase: policy.phase,
         authority: format_authority_id(newest_id),
         ca_certificate: policy.trusted.to_pem(),
-        pending_devices: collect_devices(state, is_pending),
+        pending_devices,
     }
 }
 
@@ -134,7 +136,7 @@ fn build_status(caller: &Caller, state: &NodeState) -> RotationStatus {
 fn collect_devices(
     state: &NodeState,
     is_selected: impl Fn(bool, Option<&CertificateRecord>) -> bool,
-) -> Vec<DeviceCertificate> {
+) -> (Vec<Identity>, Vec<DeviceCertificate>) {
     let nodes = state.snapshot.topology.nodes.values().map(|node| (&node.name, None, node.into()));
     // A browser gets a new certificate from its session.
     let users = state
@@ -150,16 +152,21 @@ fn collect_devices(
     });
     let devices = nodes.chain(headsets).filter_map(|(name, headset, identity)| {
         let record = state.certificates.find_record(identity);
-        is_selected(headset.is_none(), record).then(|| DeviceCertificate {
-            name: name.to_string(),
-            headset,
-            expires_at: record.map(|record| to_timestamp(record.expires_at_ms)),
-            issuer: record.map(|record| format_authority_id(record.issuer_id)),
+        is_selected(headset.is_none(), record).then(|| {
+            (
+                identity,
+                DeviceCertificate {
+                    name: name.to_string(),
+                    headset,
+                    expires_at: record.map(|record| to_timestamp(record.expires_at_ms)),
+                    issuer: record.map(|record| format_authority_id(record.issuer_id)),
+                },
+            )
         })
     });
-    let mut devices = block_in_place(|| Vec::from_iter(devices));
+    let (identities, mut devices): (_, Vec<_>) = block_in_place(|| devices.unzip());
     devices.sort_by_key(|device| device.expires_at);
-    devices
+    (identities, devices)
 }
 
 fn format_authority_id(id: u64) -> String {

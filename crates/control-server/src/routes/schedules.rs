@@ -113,13 +113,15 @@ pub async fn add_schedule(
     if at <= caller.server.control.get_time() && !state.has_key(&caller.actor, key) {
         return Err(HttpError::invalid(format!("at must be in the future, got {at}")));
     }
-    let id = HEXLOWER.encode(&caller.derive_bytes::<5>("schedule id", key));
     let schedule = ScheduledChange {
-        id: id.clone(),
         description,
         ..block_in_place(|| work.into_schedule(state, at.as_millisecond()))
     };
-    caller.submit_command(key, Command::Schedule(schedule)).await?;
+    let build_command = |secret: crate::secrets::RequestSecret| {
+        let id = HEXLOWER.encode(&secret.derive_bytes::<5>("schedule id"));
+        Ok((Command::Schedule(ScheduledChange { id: id.clone(), ..schedule.clone() }), id))
+    };
+    let (_, id) = caller.submit_derived_command(key, build_command).await?;
     let state = caller.get_state();
     // The key's fingerprint omits the time, as stored fingerprints do.
     let message = match state.schedules.records.get(&id) {

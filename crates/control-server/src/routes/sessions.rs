@@ -41,7 +41,8 @@ async fn sign_in(
         Err(_) if local_state.has_current_credentials() => (local_state, false),
         result => (result?, true),
     };
-    let account = state.find_account(&resolve_account_name(&state, &request.name));
+    let credential_state = state.get_credential_state();
+    let account = credential_state.find_account(&resolve_account_name(&state, &request.name));
     let password_hash = account.map(|account| account.password_hash.as_str());
     let check =
         server.sign_in_limiter.check_password(peer.address, &request.password, password_hash);
@@ -54,7 +55,7 @@ async fn sign_in(
         account: account.name.clone(),
         expires_at_ms,
         address: peer.address.to_string(),
-        start_revision: Some(state.snapshot.revision.into()),
+        start_revision: Some(credential_state.snapshot.revision.into()),
         ..SignInSession::default()
     };
     let token = issue_session_token(&server.authorities.get_local().secret, account, &session);

@@ -10,6 +10,7 @@ use quayvox_protocol::storage::DiskHealth;
 use quayvox_routing::{NodeId, Role, SiteId};
 
 use super::NodeState;
+use crate::audit_archive::ArchiveStatus;
 use crate::recordings::health::collect_recorder_problems;
 
 /// In the whole cluster. One silent headset says nothing about the network.
@@ -46,6 +47,15 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
         problems.push(Problem::new(Kind::NoHeadsets, "cluster", message.into()));
     }
     check_supervision(state, &mut problems);
+    let losses = Vec::from_iter(state.iter_recent_losses(state.clock.get_time().as_millisecond()));
+    if !losses.is_empty() {
+        let message = format!(
+            "The cluster's control disks rolled back, and lost {}. Create those again; see \
+             `quayvox ctl audit --administration`.",
+            losses.join("; ")
+        );
+        problems.push(Problem::new(Kind::DataLost, "cluster", message));
+    }
     problems.extend(crate::recordings::health::check_recorder_count(state));
     super::certificate_problems::check_certificates(state, &mut problems);
     for schedule in
@@ -65,9 +75,15 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
 /// relay, or has stopped applying changes.
 pub fn is_node_degraded(state: &NodeState, node: NodeId) -> bool {
     get_disk_health(state, node) >= DiskHealth::Slow
+        || is_archive_failing(state, node)
         || state.status.stalled_nodes.contains(&node)
         || !list_unreachable_peers(state, node).is_empty()
         || state.recorders.load().get(&node).is_some_and(|health| health.write_error.is_some())
+}
+
+fn is_archive_failing(state: &NodeState, node: NodeId) -> bool {
+    (node == state.status.node && state.archive_status != ArchiveStatus::Healthy)
+        || state.status.peers.iter().any(|peer| peer.node == node && peer.is_archive_failing)
 }
 
 fn get_disk_health(state: &NodeState, node: NodeId) -> DiskHealth {
@@ -125,6 +141,12 @@ fn check_node(state: &NodeState, node: &NodeStatus, problems: &mut Vec<Problem>)
             let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
             add_problem(Kind::DiskFailing, &format!("cannot write its disk{cause}"));
         }
+    }
+    if is_archive_failing(state, node.id) {
+        add_problem(
+            Kind::ArchiveFailing,
+            "cannot write data_dir/audit-archive, and will refuse changes; check its log",
+        );
     }
     if let Some(health) = state.soft.get_relay_health(node.id) {
         if health.is_overloaded {

@@ -42,6 +42,7 @@ impl Timed for Control {
             .then(|| self.get_readiness().find_refusal().unwrap_or(Refusal::NoMajority));
         self.requests.handle_tick(now, refusal);
         self.tick_leadership();
+        self.tick_recovery_data();
         self.process_pending_work();
     }
 
@@ -168,12 +169,19 @@ impl Control {
         );
         match message {
             RelayToControl::Update(update) => {
-                if let Some(fetched_at) = self.relays.finish_fetch(relay)
-                    && let Some((verification, base)) =
-                        verification.zip(self.application.get_hashed())
-                {
+                let fetch = self.relays.finish_fetch(relay).zip(self.application.get_hashed());
+                let Some((fetched_at, base)) = fetch else { return };
+                if let Some(verification) = verification {
                     verification.check_update(
                         (relay, fetched_at),
+                        update,
+                        base,
+                        &self.keyring,
+                        store,
+                        &mut self.jobs,
+                    );
+                } else {
+                    self.revocations.check_update(
                         update,
                         base,
                         &self.keyring,
@@ -345,6 +353,21 @@ impl Control {
         }
     }
 
+    fn tick_recovery_data(&mut self) {
+        let (local, store) = (self.consensus.get_node(), self.consensus.get_store());
+        if self.get_readiness().has_current_routes() {
+            let time_ms = store.state.administration_log.get_max_time_ms();
+            self.relays.distribute_administration_time(time_ms);
+        }
+        self.revocations.drop_superseded_state(&store.state);
+        // A lagging node is already receiving the entries, over a slow line.
+        let follows_log = self.get_leader().is_some()
+            && matches!(self.get_readiness().find_refusal(), None | Some(Refusal::Lagging));
+        if !follows_log && !self.is_leader() && !store.voters.is_empty() {
+            self.revocations.fetch_routes(self.now, local, store, &mut self.relays);
+        }
+    }
+
     fn send_polls(&mut self) {
         let change = self.recovery.send_polls(self.now, &mut self.consensus, &mut self.peers);
         self.handle_raft_change(change);
@@ -426,7 +449,10 @@ impl Control {
                     leadership.verification.adopt_update(*update, &mut self.consensus);
                 }
             }
-            None => {}
+            Some(JobOutput::Fetched(applied_index, Some(fetched))) => {
+                self.revocations.install_state(applied_index, *fetched)
+            }
+            Some(JobOutput::Fetched(_, None)) | None => {}
         }
     }
 
@@ -437,6 +463,8 @@ impl Control {
         self.application.finish_application(batch.hashed, batch.remaining);
         let store = self.consensus.get_store_mut();
         (store.state, store.applied) = (batch.state, batch.position);
+        let displaced = store.state.audit.take_displaced_segments();
+        self.announcer.events.extend(displaced.into_iter().map(Event::AuditSegmentDisplaced));
         match batch.node_command {
             Some(LogCommand::Admit(nonce)) => self.send_admission(nonce, batch.position.index),
             Some(LogCommand::AddVoter(node)) => {
@@ -566,7 +594,11 @@ impl Control {
     fn build_heartbeat(&self) -> PeerEnvelope {
         let (rate_per_s, wall_clock_ms) = (self.requests.rate_per_s, self.announcer.wall_clock_ms);
         let heartbeat = self.get_readiness().build_heartbeat(rate_per_s, wall_clock_ms);
-        let heartbeat = Heartbeat { relay_contact: self.build_relay_contact(), ..heartbeat };
+        let heartbeat = Heartbeat {
+            relay_contact: self.build_relay_contact(),
+            is_archive_failing: self.is_archive_failing,
+            ..heartbeat
+        };
         self.consensus.build_envelope(PeerMessage::Heartbeat(heartbeat))
     }
 

@@ -8,6 +8,7 @@ use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{HashedSnapshot, Revision};
 
 use super::application::AppliedBatch;
+use super::revocation_fetcher::FetchedState;
 use super::verification::CheckedUpdate;
 use crate::checkpoint::DiskCheckpoint;
 use crate::wire::PeerMessage;
@@ -29,6 +30,8 @@ pub(super) enum JobOutput {
     Encoded(ConnectionId, PeerMessage),
     RelaySnapshot(Revision, Bytes),
     Checked(Box<CheckedUpdate>),
+    /// With the log index of the copied state. `None` if the update failed verification.
+    Fetched(u64, Option<Box<FetchedState>>),
 }
 
 impl Job {

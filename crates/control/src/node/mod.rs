@@ -17,6 +17,7 @@ mod readiness;
 mod recovery;
 mod removals;
 mod requests;
+mod revocation_fetcher;
 mod stalls;
 mod verification;
 
@@ -48,6 +49,7 @@ use readiness::Readiness;
 use recovery::Recovery;
 use removals::Removals;
 use requests::Requests;
+use revocation_fetcher::RevocationFetcher;
 use stalls::StallDetector;
 use verification::Verification;
 
@@ -93,6 +95,8 @@ pub struct Control {
     peers: Peers,
     relays: Relays,
     announcer: Announcer,
+    revocations: RevocationFetcher,
+    is_archive_failing: bool,
 }
 
 impl Control {
@@ -128,6 +132,8 @@ impl Control {
             peers: Peers::new(node),
             relays: Relays::default(),
             announcer: Announcer::default(),
+            revocations: RevocationFetcher::default(),
+            is_archive_failing: false,
             keyring: config.keyring,
         };
         control.addresses.update_peers(control.consensus.get_store(), &mut control.peers);
@@ -266,6 +272,17 @@ impl Control {
         &self.consensus.get_store().state
     }
 
+    /// Returns a copy of the state with the revocations that relays hold and the log lacks, if there
+    /// are newer versions. It is only for authentication.
+    pub fn get_revocation_preview(&self) -> Option<&State> {
+        self.revocations.get_state(self.get_state())
+    }
+
+    /// Heartbeats carry `is_failing`, for the status of each node.
+    pub fn set_archive_failing(&mut self, is_failing: bool) {
+        self.is_archive_failing = is_failing;
+    }
+
     /// Returns this node's UDP and HTTPS addresses, unless it was removed from the topology.
     pub fn get_addresses(&self) -> Option<(SocketAddr, SocketAddr)> {
         let node = self.addresses.get_topology().nodes.get(&self.consensus.get_node())?;
@@ -311,6 +328,7 @@ impl Control {
                 node,
                 requests_per_s: heartbeat.map_or(0, |heartbeat| heartbeat.requests_per_s),
                 is_reachable: heartbeat.is_some(),
+                is_archive_failing: heartbeat.is_some_and(|heartbeat| heartbeat.is_archive_failing),
                 is_recovering: heartbeat.is_some_and(|heartbeat| heartbeat.is_recovering),
                 revision: heartbeat.map(|heartbeat| heartbeat.revision.into()),
                 disk_health: heartbeat.unwrap_or_default().disk_health(),

@@ -102,6 +102,7 @@ impl<'a> Readiness<'a> {
             relay_contact: None,
             rules_version: crate::command::RULES_VERSION,
             wall_clock_ms,
+            is_archive_failing: false,
         }
     }
 }

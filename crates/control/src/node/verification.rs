@@ -26,11 +26,12 @@ use crate::poll::Confirmation;
 use crate::relays::Relays;
 use crate::store::Store;
 use crate::wire::{Fence, LogCommand, LogPosition, RelayContact};
-use crate::{AlertRecord, AlertRecords, Command, Request};
+use crate::{AlertRecord, AlertRecords, Command, Request, summarize_loss};
 
 /// How long the leader waits for the remaining relays at a first start, or in a forced recovery.
 const REPORT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+const LOST_RECORDS: &str = "the newest administration records, and any accounts, tokens and scheduled changes that they created";
 
 #[derive(Default)]
 pub(super) struct Verification {
@@ -60,6 +61,8 @@ pub(super) struct Verification {
     /// Those in the relays' answers that the state lacks.
     rejections: BTreeSet<u64>,
     closed_alerts: BTreeMap<AlertId, AlertRecord>,
+    /// The greatest that a relay has reported.
+    administration_time_ms: Option<i64>,
 }
 
 enum RejectionFetch {
@@ -73,6 +76,8 @@ pub(super) struct CheckedUpdate {
     /// Of the state that the update was checked against.
     position: LogPosition,
     result: Result<(Update, Arc<Topology>), VerifyUpdateError>,
+    /// What an adoption of the update cannot recover.
+    loss: Option<String>,
 }
 
 impl Verification {
@@ -111,7 +116,12 @@ impl Verification {
         });
         let reported: BTreeSet<_> =
             reports.map(|(relay, _)| relay).chain(self.confirmed_relays.iter().copied()).collect();
-        snapshot.topology.iter_nodes(Role::Relay).partition(|relay| reported.contains(&relay.id))
+        iter_enrolled_relays(store).partition(|relay| reported.contains(&relay.id))
+    }
+
+    /// Disks from before the first start look new, unless a relay has had a current control node.
+    fn is_first_start(&self, store: &Store) -> bool {
+        store.is_first_start() && self.administration_time_ms.is_none()
     }
 
     pub fn collect_awaited_sites(
@@ -136,7 +146,7 @@ impl Verification {
         store: &Store,
         relays: &Relays,
     ) -> Vec<NodeId> {
-        if !store.is_unverified() || store.is_first_start() {
+        if !store.is_unverified() || self.is_first_start(store) {
             return Vec::new();
         }
         let (reported, silent) = self.partition_relays(now, store, relays);
@@ -162,6 +172,8 @@ impl Verification {
             self.started_at = Some(now);
             (self.confirmation_fetches, self.confirmed_relays) = Default::default();
         }
+        let times = relays.iter_reports(now).map(|(_, report)| report.administration_time_ms);
+        self.administration_time_ms = times.fold(self.administration_time_ms, Option::max);
         let has_all_rejections = self.fetch_rejections(now, relays);
         if self.is_checking_update {
             return;
@@ -176,13 +188,13 @@ impl Verification {
         if self.fetch_routes(now, revision, relays) {
             return;
         }
-        let (confirmed, unconfirmed): (Vec<_>, Vec<_>) = (store.state.snapshot.topology)
-            .iter_nodes(Role::Relay)
+        let (confirmed, unconfirmed): (Vec<_>, Vec<_>) = iter_enrolled_relays(store)
             .partition(|relay| self.confirmed_relays.contains(&relay.id));
         let sites = BTreeSet::from_iter(confirmed.iter().map(|relay| relay.site));
         let has_all_relays = unconfirmed.is_empty();
-        let keeps_lineage =
-            unconfirmed.iter().all(|relay| store.is_first_start() && sites.contains(&relay.site));
+        let keeps_lineage = unconfirmed
+            .iter()
+            .all(|relay| self.is_first_start(store) && sites.contains(&relay.site));
         let membership = Membership { now, consensus, peers };
         if !has_all_relays && self.knows_newer_relay(revision, contact, membership) {
             // A confirmation that stayed could take effect much later, unattended.
@@ -301,12 +313,21 @@ impl Verification {
         let records = Vec::from_iter(self.closed_alerts.into_values());
         let alerts =
             (!records.is_empty()).then_some(Command::RecordAlerts(AlertRecords { records }));
+        let rejections = RejectionDigests { digests, administration_time_ms: None };
+        let known_time_ms = store.state.administration_log.get_max_time_ms();
+        // With the relays' time, the record keeps the next reboot from reporting this loss again.
+        let lost_time_ms = self.administration_time_ms.filter(|time_ms| *time_ms > known_time_ms);
+        let loss = lost_time_ms.map(|time_ms| {
+            let command = Command::LogAdministration(summarize_loss(LOST_RECORDS));
+            LogCommand::Request(Request { time_ms, ..build_request(store, "loss", command) }.into())
+        });
         let commands = [
-            Some(LogCommand::AdoptRejections(RejectionDigests { digests })),
+            Some(LogCommand::AdoptRejections(rejections)),
             min_lineage.map(LogCommand::StartLineage),
             alerts.map(|command| build_entry(store, "alerts", command)),
             build_topology_change(store, fence)
                 .map(|change| build_entry(store, "topology", (&change).into())),
+            loss,
             Some(LogCommand::Verify(store.metadata.rollback_epoch)),
         ];
         commands.into_iter().flatten().collect()
@@ -380,10 +401,15 @@ impl Verification {
             };
             Ok((Update { deltas, ..update }, topology))
         };
+        let state = store.state.clone();
         jobs.start_job(move || {
-            JobOutput::Checked(
-                CheckedUpdate { relay, reported, position, result: verify_update() }.into(),
-            )
+            let result = verify_update();
+            let loss = result.as_ref().ok().and_then(|(update, _)| {
+                let mut adopted = state.clone();
+                adopted.adopt_update(update);
+                adopted.describe_losses(&state)
+            });
+            JobOutput::Checked(CheckedUpdate { relay, reported, position, result, loss }.into())
         });
     }
 
@@ -394,7 +420,7 @@ impl Verification {
     }
 
     pub fn adopt_update(&mut self, checked: CheckedUpdate, consensus: &mut Consensus) {
-        let CheckedUpdate { relay, reported, position, result } = checked;
+        let CheckedUpdate { relay, reported, position, result, loss } = checked;
         self.is_checking_update = false;
         match result {
             // The next fetch starts from the newer state.
@@ -416,7 +442,12 @@ impl Verification {
                         .extend(unpolled.into_iter().map(|node| (node.id, node.clone())));
                 }
                 tracing::warn!(%relay, "a relay is ahead of every control disk; committing its routes");
-                consensus.propose_commands(vec![LogCommand::Adopt(update)]);
+                let loss = loss.map(|loss| {
+                    build_entry(store, "loss", Command::LogAdministration(summarize_loss(&loss)))
+                });
+                consensus.propose_commands(
+                    [LogCommand::Adopt(update)].into_iter().chain(loss).collect(),
+                );
             }
             Err(error) => {
                 tracing::error!(%relay, %error, "refusing a relay's {reported}");
@@ -424,6 +455,15 @@ impl Verification {
             }
         }
     }
+}
+
+/// Omits each relay that has not enrolled. An enrolment takes a version, so the other relays show
+/// whether the log has lost one. With no other relay, nothing shows that.
+fn iter_enrolled_relays(store: &Store) -> impl Iterator<Item = &Node> {
+    let iter_relays = || store.state.snapshot.topology.iter_nodes(Role::Relay);
+    let is_enrolled = |relay: &Node| !store.state.unenrolled_nodes.contains(&relay.id);
+    let has_enrolled_relay = iter_relays().any(is_enrolled);
+    iter_relays().filter(move |relay| is_enrolled(relay) || !has_enrolled_relay)
 }
 
 /// Returns the fence of a forced recovery that has not ended.
@@ -468,9 +508,11 @@ fn build_topology_change(store: &Store, fence: Option<&Fence>) -> Option<Change>
 }
 
 fn build_entry(store: &Store, key_prefix: &str, command: Command) -> LogCommand {
+    LogCommand::Request(build_request(store, key_prefix, command).into())
+}
+
+fn build_request(store: &Store, key_prefix: &str, command: Command) -> Request {
     let Request { actor, time_ms, rules_version, .. } = store.state.build_recovery_request();
     let key = format!("{key_prefix}-{}-{}", store.applied.term, store.applied.index);
-    LogCommand::Request(
-        Request { actor, time_ms, rules_version, ..Request::new(key, command) }.into(),
-    )
+    Request { actor, time_ms, rules_version, ..Request::new(key, command) }
 }

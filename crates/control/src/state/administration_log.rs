@@ -1,6 +1,7 @@
 //! The record of what has no routing operations: accounts, tokens, schedules and restores.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::Vector;
@@ -9,55 +10,108 @@ use quayvox_routing::Revision;
 
 use crate::{AdministrationRecord, RECOVERY_ACTOR, Request, State};
 
-const MAX_RECORD_COUNT: usize = 50_000;
+const RESTORE_PREFIX: &str = "restore ";
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct AdministrationLog(Vector<Arc<AdministrationRecord>>);
+pub struct AdministrationLog {
+    records: Vector<Arc<AdministrationRecord>>,
+    pub(super) dropped: DroppedRecords,
+    max_time_ms: i64,
+}
+
+/// What remains of the records that have left the log.
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct DroppedRecords {
+    #[prost(uint64, tag = 1)]
+    count: u64,
+    /// Recordings are found by their times.
+    #[prost(message, repeated, tag = 2)]
+    restores: Vec<AdministrationRecord>,
+    #[prost(int64, tag = 3)]
+    max_time_ms: i64,
+}
 
 impl AdministrationLog {
-    pub(super) fn new(records: Vec<AdministrationRecord>) -> Self {
-        Self(records.into_iter().map(Arc::new).collect())
+    /// The oldest records leave the state past it.
+    pub const MAX_RECORD_COUNT: usize = 50_000;
+
+    pub(super) fn new(records: Vec<AdministrationRecord>, dropped: DroppedRecords) -> Self {
+        let mut log = Self { max_time_ms: dropped.max_time_ms, dropped, ..Self::default() };
+        records.into_iter().for_each(|record| log.push_record(Arc::new(record)));
+        log
     }
 
     /// Oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<AdministrationRecord>> {
-        self.0.iter()
+        self.records.iter()
+    }
+
+    /// Returns the indexes of the records that the log holds. Lower ones were dropped.
+    pub fn get_indexes(&self) -> Range<u64> {
+        self.dropped.count..self.dropped.count + self.records.len() as u64
+    }
+
+    pub fn get_record(&self, index: u64) -> Option<&Arc<AdministrationRecord>> {
+        self.records.get(index.checked_sub(self.dropped.count)? as usize)
+    }
+
+    /// Returns the greatest time of a record, or 0. Relays hold it, so a rollback can be detected.
+    pub(crate) fn get_max_time_ms(&self) -> i64 {
+        self.max_time_ms
     }
 
     /// Appends the records of `running` that this log, which is a backup's, lacks.
     pub(super) fn merge_records(&mut self, running: &Self) {
         let known = BTreeSet::from_iter(self.iter().map(|record| record.encode_to_vec()));
         let added = running.iter().filter(|record| !known.contains(&record.encode_to_vec()));
-        self.0.extend(added.cloned());
-        self.0 = self.0.skip(self.0.len().saturating_sub(MAX_RECORD_COUNT));
+        added.for_each(|record| self.push_record(record.clone()));
+        self.dropped.count = self.dropped.count.max(running.dropped.count);
+        self.dropped.restores.retain(|record| !running.dropped.restores.contains(record));
+        self.dropped.restores.extend_from_slice(&running.dropped.restores);
     }
 
     /// A recovery request with no key is the state machine's own, which has no clock.
     pub(super) fn append_record(&mut self, request: &Request, summary: String) {
-        self.0.push_back(Arc::new(AdministrationRecord {
-            actor: request.actor.clone(),
-            time_ms: request.time_ms,
-            summary,
-            is_time_unknown: request.key.is_empty() && request.actor == RECOVERY_ACTOR,
-        }));
-        if self.0.len() > MAX_RECORD_COUNT {
-            self.0.pop_front();
+        let (actor, time_ms) = (request.actor.clone(), request.time_ms);
+        let is_time_unknown = request.key.is_empty() && actor == RECOVERY_ACTOR;
+        let mut record = AdministrationRecord { actor, time_ms, summary, is_time_unknown };
+        record.is_time_unknown |= record.get_loss().is_some();
+        self.push_record(Arc::new(record));
+    }
+
+    fn push_record(&mut self, record: Arc<AdministrationRecord>) {
+        self.max_time_ms = self.max_time_ms.max(record.time_ms);
+        self.records.push_back(record);
+        if self.records.len() > Self::MAX_RECORD_COUNT
+            && let Some(oldest) = self.records.pop_front()
+        {
+            self.dropped.count += 1;
+            self.dropped.max_time_ms = self.dropped.max_time_ms.max(oldest.time_ms);
+            if oldest.summary.starts_with(RESTORE_PREFIX) {
+                self.dropped.restores.push(Arc::unwrap_or_clone(oldest));
+            }
         }
     }
 }
 
 impl State {
+    /// Precedes the revision in the summary of a restore whose ids are not this cluster's.
+    pub const FOREIGN_BACKUP_MARK: &str = "another cluster's ";
+
     /// Yields the revision and time of each restore that the audit log continues from, oldest first.
     pub fn iter_restores(&self) -> impl Iterator<Item = (Revision, i64)> {
         let replaced = &self.snapshot.recovery.replaced_revisions;
-        self.audit.bases.keys().filter(|revision| replaced.contains_key(*revision)).filter_map(
-            |revision| {
-                let suffix = format!(" as lineage {}", revision.lineage);
-                let record = self.administration_log.iter().rfind(|record| {
-                    record.summary.starts_with("restore ") && record.summary.ends_with(&suffix)
-                })?;
-                Some((*revision, record.time_ms))
-            },
-        )
+        let revisions = self.audit.bases.keys().filter(|revision| replaced.contains_key(*revision));
+        revisions
+            .filter_map(|revision| Some((*revision, self.find_restore_record(*revision)?.time_ms)))
+    }
+
+    /// Returns the record of the restore that started the lineage of `revision`.
+    pub fn find_restore_record(&self, revision: Revision) -> Option<&AdministrationRecord> {
+        let (log, suffix) = (&self.administration_log, format!(" as lineage {}", revision.lineage));
+        let mut records = log.dropped.restores.iter().chain(log.iter().map(Arc::as_ref));
+        records.rfind(|record| {
+            record.summary.starts_with(RESTORE_PREFIX) && record.summary.ends_with(&suffix)
+        })
     }
 }

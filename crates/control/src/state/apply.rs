@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quayvox_routing::operation::AddHeadset;
-use quayvox_routing::{Applied, Change, Revision, RotationPhase, Snapshot, UserId};
+use quayvox_routing::{Applied, Change, NodeId, Revision, RotationPhase, Snapshot, UserId};
 
 use super::alert_log::AlertEvent;
 use super::changes::prepare_change;
@@ -55,6 +55,12 @@ impl State {
 
     pub fn get_key_result(&self, actor: &str, key: &str) -> Option<&Result<Revision, Rejection>> {
         Some(&self.results.get(digest_key(actor, key))?.result)
+    }
+
+    /// Returns whether the key of `request` has a committed result for a different command.
+    pub fn has_key_conflict(&self, request: &Request) -> bool {
+        let stored = self.results.get(digest_key(&request.actor, &request.key));
+        stored.is_some_and(|stored| !stored.matches_command(request))
     }
 
     pub(crate) fn find_result(&self, request: &Request) -> Option<CommandResult> {
@@ -130,6 +136,9 @@ impl State {
             }
             Command::RecordCertificates(records) => {
                 self.certificates.merge_records(records, snapshot);
+                for node in records.records.iter().filter_map(|record| record.device.get_node()) {
+                    self.unenrolled_nodes.remove(&node);
+                }
                 return Ok(());
             }
             Command::PutAccount(account) => {
@@ -165,7 +174,17 @@ impl State {
                     id.as_ref().map_or("all sessions".into(), |id| format!("session {id}"));
                 format!("end {subject} of {account:?}")
             }
-            Command::AddEnrolmentToken(token) => enrolments.add_token(request, token, snapshot)?,
+            Command::AddEnrolmentToken(token) => {
+                let node = token.node.and_then(|id| snapshot.topology.nodes.get(&NodeId(id)));
+                let unenrolled = node.filter(|node| {
+                    let mut tokens = enrolments.tokens.values();
+                    self.upgraded_nodes.contains(&node.id)
+                        && self.certificates.find_record((*node).into()).is_none()
+                        && tokens.all(|other| other.node != token.node)
+                });
+                self.unenrolled_nodes.extend(unenrolled.map(|node| node.id));
+                enrolments.add_token(request, token, snapshot)?
+            }
             Command::RevokeEnrolmentToken(hash_prefix) => {
                 is_revocation = true;
                 enrolments.revoke_token(request, hash_prefix, principals, snapshot)?
@@ -281,6 +300,9 @@ impl State {
         let token =
             enrolments.check_redemption(&redemption.hash, request.time_ms, principals, snapshot)?;
         enrolments.mark_redeemed(&redemption.hash);
+        if let Some(node) = token.node {
+            self.unenrolled_nodes.remove(&NodeId(node));
+        }
         let Some(id) = token.user else {
             self.publish_revocation(request);
             return Ok(());

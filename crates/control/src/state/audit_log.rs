@@ -22,6 +22,8 @@ pub struct AuditLog {
     tail_size: usize,
     /// The snapshot at the start of each consecutive run of records.
     pub(super) bases: OrdMap<Revision, Snapshot>,
+    /// Displaced by new records, and not yet passed to the archive. They are not stored.
+    displaced_segments: Vector<Arc<AuditSegment>>,
 }
 
 impl AuditLog {
@@ -31,7 +33,7 @@ impl AuditLog {
             segments: segments.into_iter().map(Arc::new).collect(),
             tail_size: tail.iter().map(Message::encoded_len).sum(),
             tail: tail.into_iter().map(Arc::new).collect(),
-            bases: OrdMap::new(),
+            ..Self::default()
         }
     }
 
@@ -98,7 +100,13 @@ impl AuditLog {
         while self.tail_size >= 2 * SEGMENT_SIZE + self.tail[0].encoded_len() {
             self.seal_segment();
         }
+        let displaced = Vector::from_iter(self.iter_segments_beyond(MAX_AUDIT_SIZE).cloned());
+        self.displaced_segments.append(displaced);
         self.trim_segments(MAX_AUDIT_SIZE);
+    }
+
+    pub fn take_displaced_segments(&mut self) -> Vector<Arc<AuditSegment>> {
+        std::mem::take(&mut self.displaced_segments)
     }
 
     /// Replays the records up to `revision`, so its time is linear in the log's length.

@@ -36,6 +36,10 @@ impl From<Identity> for DeviceId {
 }
 
 impl DeviceId {
+    pub(super) fn get_node(self) -> Option<NodeId> {
+        self.user.is_none().then_some(NodeId(self.id))
+    }
+
     /// Returns `None` for a revoked headset or a removed node.
     pub fn find_identity(self, snapshot: &Snapshot) -> Option<Identity> {
         let Some(user) = self.user.map(UserId) else {

@@ -10,6 +10,7 @@ use quayvox_protocol::access::WireRevision;
 use quayvox_routing::{DecodeError, HeadsetId, NodeId, Revision, Snapshot, UserId, fold_name};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
+use super::administration_log::DroppedRecords;
 use super::badges::StoredBadges;
 use super::keys::{KeyColumns, KeyResult};
 use crate::*;
@@ -85,6 +86,10 @@ struct StateRecord {
     rules_version: u32,
     #[prost(uint32, repeated, tag = 92)]
     upgraded_nodes: Vec<u32>,
+    #[prost(message, optional, tag = 93)]
+    dropped_administration_records: Option<DroppedRecords>,
+    #[prost(uint32, repeated, tag = 94)]
+    unenrolled_nodes: Vec<u32>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -160,6 +165,9 @@ impl State {
             keys: (&self.results).into(),
             audit_bases: self.audit.bases.values().map(|base| base.encode().into()).collect(),
             administration_log: clone_records(self.administration_log.iter()),
+            dropped_administration_records: Some(self.administration_log.dropped.clone())
+                .filter(|dropped| *dropped != DroppedRecords::default()),
+            unenrolled_nodes: self.unenrolled_nodes.iter().map(|node| node.0).collect(),
             results: Vec::new(),
             alerts: self.alerts.iter_records().cloned().collect(),
             upgraded_nodes: self.upgraded_nodes.iter().map(|node| node.0).collect(),
@@ -215,7 +223,11 @@ impl State {
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),
             usage: Default::default(),
-            administration_log: AdministrationLog::new(record.administration_log),
+            administration_log: AdministrationLog::new(
+                record.administration_log,
+                record.dropped_administration_records.unwrap_or_default(),
+            ),
+            unenrolled_nodes: record.unenrolled_nodes.into_iter().map(NodeId).collect(),
             alerts: record.alerts.iter().collect(),
             upgraded_nodes: record.upgraded_nodes.into_iter().map(NodeId).collect(),
             removed_nodes: record.removed_nodes.into_iter().map(NodeId).collect(),

@@ -4,6 +4,7 @@ mod administration_log;
 mod alert_log;
 mod ancestry;
 mod apply;
+mod audit_gaps;
 mod audit_log;
 mod audit_segment;
 mod badges;
@@ -16,6 +17,7 @@ mod headset_commands;
 mod inverse;
 mod keys;
 mod limits;
+mod losses;
 mod merge;
 mod node_rules;
 mod principals;
@@ -57,6 +59,7 @@ pub(crate) use encoding::FORMAT_VERSION;
 pub use encoding::StoredDataError;
 pub use enrolments::{Enrolments, build_revocations};
 pub use headset_commands::{HeadsetAction, HeadsetCommand, HeadsetRequest};
+pub(crate) use losses::summarize_loss;
 pub use principals::{Principals, TOKEN_ACTOR_PREFIX};
 pub use recording_right::RecordingRight;
 pub use records::*;
@@ -86,6 +89,8 @@ pub struct State {
     pub removed_nodes: OrdSet<NodeId>,
     /// Added under rules version 3 or later, so they never ran version 0.1.0.
     upgraded_nodes: OrdSet<NodeId>,
+    /// Each got an enrolment token, and has never had a certificate, so it holds no version.
+    pub(crate) unenrolled_nodes: OrdSet<NodeId>,
     pub(crate) results: keys::KeyResults,
     usage: limits::UsageCache,
 }

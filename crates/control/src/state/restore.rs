@@ -22,9 +22,13 @@ impl State {
             .checked_add(1)
             .ok_or_else(|| reject_as_invalid("the lineage is at its maximum"))?;
         let lineage = Lineage(next.max(restore.min_lineage));
-        let summary = format!("restore {} as lineage {lineage}", restored.snapshot.revision);
         let is_ancestor = request.has_version_3_rules() && self.descends_from(&restored);
         let is_own_backup = is_ancestor && self.shares_credential(&restored);
+        let is_foreign =
+            request.has_version_3_rules() && !is_ancestor && !self.shares_credential(&restored);
+        let origin = if is_foreign { Self::FOREIGN_BACKUP_MARK } else { "" };
+        let summary =
+            format!("restore {origin}{} as lineage {lineage}", restored.snapshot.revision);
         let mut running = self.clone();
         if is_ancestor {
             running.align_users(&restored, restore.restores_removed_users);
@@ -79,6 +83,7 @@ impl State {
             restored.administration_log.merge_records(&self.administration_log);
         }
         restored.upgraded_nodes = self.upgraded_nodes.clone();
+        restored.unenrolled_nodes = self.unenrolled_nodes.clone();
         restored.removed_nodes = self.removed_nodes.clone();
         // A restore must not revive a revoked or used token, or repeat a schedule that has run.
         restored.principals.tokens = self.principals.tokens.clone();
@@ -232,6 +237,16 @@ impl State {
         self.administration_log.append_record(&self.build_recovery_request(), summary);
     }
 
+    /// Records that this backup's audit log was trimmed to fit into one log entry.
+    pub fn record_audit_omission(&mut self) {
+        let first = self.audit.iter().next();
+        let last = first.map_or(self.snapshot.revision, |record| record.delta.get_base_revision());
+        let summary = format!(
+            "omit the backup's audit records up to {last}, which exceed the size of a restore; keep that backup"
+        );
+        self.administration_log.append_record(&self.build_recovery_request(), summary);
+    }
+
     /// Applies the part of a relay's `update` that is newer. Its actors and times are lost.
     pub(crate) fn adopt_update(&mut self, update: &Update) {
         let request = self.build_recovery_request();
@@ -248,6 +263,8 @@ impl State {
             }
         }
         if self.snapshot.revision != base.revision {
+            // An adopted version may be an enrolment.
+            self.unenrolled_nodes.clear();
             self.adopt_keys(base.revision);
             adopt_revocations(self, &base);
             self.administration_log.append_record(

@@ -187,16 +187,25 @@ pub(super) fn build_recovery_update(
     }
 }
 
-fn encode_list(state: &State, request: &Request) -> Bytes {
-    let digests = iter_digests(&state.principals.accounts)
+fn iter_credential_digests(state: &State) -> impl Iterator<Item = u64> {
+    iter_digests(&state.principals.accounts)
         .chain(iter_digests(&state.principals.tokens))
         .chain(iter_digests(&state.schedules.records))
-        .chain(iter_digests(&state.enrolments.tokens));
+        .chain(iter_digests(&state.enrolments.tokens))
+}
+
+/// Counts the credentials that the routes list as valid, and that `state` lacks.
+pub(super) fn count_missing_credentials(state: &State) -> usize {
+    let known = BTreeSet::from_iter(iter_credential_digests(state));
+    decode_list(&state.snapshot).digests.iter().filter(|digest| !known.contains(digest)).count()
+}
+
+fn encode_list(state: &State, request: &Request) -> Bytes {
     let sessions = state.sessions.records.values();
     let revoked = sessions.filter(|session| session.is_revoked && !request.has_format_3_rules());
     let list = CredentialList {
         revision: state.snapshot.revision.into(),
-        digests: digests.collect(),
+        digests: iter_credential_digests(state).collect(),
         revoked_sessions: revoked.map(|session| SignInSession::clone(session)).collect(),
         enrolment_revocation_count: state.enrolments.revocation_count,
         edited_rights: collect_edited_rights(state, request),
@@ -206,6 +215,28 @@ fn encode_list(state: &State, request: &Request) -> Bytes {
 
 fn decode_list(snapshot: &Snapshot) -> CredentialList {
     CredentialList::decode(snapshot.recovery.credential_list.as_ref()).unwrap_or_default()
+}
+
+impl State {
+    /// Makes this copy of the state authenticate as of the newer `snapshot`. Unlike an adoption, one
+    /// sign-out does not end each session that has no record: see [`Self::lists_session_end`].
+    pub(crate) fn preview_revocations(&mut self, snapshot: Snapshot) {
+        let base = std::mem::replace(&mut self.snapshot, snapshot);
+        let cutoffs = self.sessions.cutoffs.clone();
+        adopt_revocations(self, &base);
+        let mut requests = self.snapshot.recovery.iter_requests(self.snapshot.revision);
+        let end = requests.find(|(revision, digest)| {
+            *revision == base.revision || *digest == ALL_SESSIONS_DIGEST
+        });
+        if end.is_some_and(|(revision, _)| revision == base.revision) {
+            self.sessions.cutoffs = cutoffs;
+        }
+    }
+
+    /// Returns whether a recent version ended the session `id`.
+    pub fn lists_session_end(&self, id: &str) -> bool {
+        self.snapshot.recovery.request_digests.contains(&digest_session(id))
+    }
 }
 
 /// Drops what was revoked, changed or used after `base`, the snapshot before an adoption.

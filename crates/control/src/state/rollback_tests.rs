@@ -138,3 +138,31 @@ fn restore_keeps_cancellations_and_the_keys_that_relays_hold() {
     old.adopt_update(&Update { snapshot: Some(new.snapshot.encode().into()), ..Update::default() });
     assert_eq!((old.apply_request(&mute), old.snapshot), (first_result, new.snapshot));
 }
+
+#[test]
+fn time_of_a_restore_outlasts_its_administration_record() {
+    let mut state = create_state();
+    let restore = Restore { backup: state.encode().into(), ..Default::default() };
+    apply_command(&mut state, Command::Restore(restore)).unwrap();
+    for _ in 0..AdministrationLog::MAX_RECORD_COUNT {
+        state.administration_log.append_record(&Request::default(), "note".into());
+    }
+    let restores = Vec::from_iter(State::decode(&state.encode()).unwrap().iter_restores());
+    assert_eq!(restores, [(state.snapshot.revision, 1000)]);
+}
+
+#[test]
+fn preview_of_a_sign_out_ends_only_that_session() {
+    let mut old = create_state();
+    let (mut new, start) = (old.clone(), old.snapshot.revision);
+    let session = SignInSession {
+        id: "a".into(),
+        account: "dora".into(),
+        is_revoked: true,
+        ..Default::default()
+    };
+    apply_command(&mut new, Command::PutSession(session)).unwrap();
+    old.preview_revocations(new.snapshot);
+    let has_ended = |id| old.lists_session_end(id) || old.sessions.has_ended(id, "dora", start);
+    assert_eq!(["a", "b"].map(has_ended), [true, false]);
+}

@@ -292,6 +292,7 @@ impl Cluster {
             | TransportCommand::SendBulk { connection, message }
                 if self.relay_connections.contains(&connection) =>
             {
+                self.deliver_to_mock_relay(from, connection, &message);
                 match self.find_fetch_answer(from, connection, &message) {
                     Some(update) => {
                         self.deliver_relay_message(from, connection, RelayToControl::Update(update))

@@ -138,7 +138,9 @@ fn old_rejections_of_a_lagging_relay_or_disk_displace_no_newer_ones() {
     cluster.replace_disk(1, old_disk);
     cluster.advance_ms(1000);
     let digests = (1..=10_000).map(|index| index << 16).collect();
-    for (relay, rejections) in [(2, newest), (3, RejectionDigests { digests })] {
+    for (relay, rejections) in
+        [(2, newest), (3, RejectionDigests { digests, ..Default::default() })]
+    {
         let connection = cluster.connect_relay(relay, 1);
         let report = RelayReport { revision, has_recovery_data: true, ..Default::default() };
         send_message(&mut cluster, connection, RelayToControl::Status(report));

@@ -15,6 +15,7 @@ pub struct MockRelay {
     /// The control nodes that it reaches.
     pub controls: BTreeSet<u32>,
     pub connections: BTreeMap<u32, ConnectionId>,
+    pub administration_time_ms: Option<i64>,
     next_status_at: LocalTime,
 }
 
@@ -31,8 +32,12 @@ impl MockRelay {
         if self.routes.has_removed_node(NodeId(control)) {
             return vec![RelayToControl::Removed(revision)];
         }
-        let report =
-            RelayReport { revision: Some(revision), is_current: true, ..RelayReport::default() };
+        let report = RelayReport {
+            revision: Some(revision),
+            is_current: true,
+            administration_time_ms: self.administration_time_ms,
+            ..RelayReport::default()
+        };
         let heard = self.controls.iter().filter(|node| self.connections.contains_key(node));
         let health =
             RelayHealth { heard_control_nodes: heard.copied().collect(), ..RelayHealth::default() };
@@ -49,9 +54,27 @@ impl Cluster {
             routes: routes.clone(),
             controls: (1..16).collect(),
             connections: BTreeMap::new(),
+            administration_time_ms: None,
             next_status_at: self.now,
         });
         relay.routes = routes;
+    }
+
+    pub(super) fn deliver_to_mock_relay(
+        &mut self,
+        control: u32,
+        connection: ConnectionId,
+        bytes: &[u8],
+    ) {
+        let mut relays =
+            self.mock_relays.values_mut().filter(|relay| relay.controls.contains(&control));
+        if let Some(relay) =
+            relays.find(|relay| relay.connections.get(&control) == Some(&connection))
+            && let Ok(ControlToRelay::Rejections(rejections)) = ControlToRelay::decode(bytes)
+        {
+            relay.administration_time_ms =
+                relay.administration_time_ms.max(rejections.administration_time_ms);
+        }
     }
 
     pub fn set_reachable_controls(&mut self, relay: u32, controls: &[u32]) {

@@ -253,10 +253,10 @@ fn running_voters_stop_serving_before_a_rebuild_without_them_ends() {
     (2..=3).for_each(|node| assert_refuses_changes(&mut cluster, node));
 }
 
-#[test]
-#[should_panic(expected = "known issue:")]
-fn rollback_to_disks_from_before_the_first_start_gives_no_version_twice() {
+/// Returns the outcomes of a change that only relay 4 gets, and of one after the rollback.
+fn roll_back_to_first_disks(has_relay_5_new_disk: bool) -> [Outcome; 2] {
     let mut cluster = start_with_relays(3);
+    cluster.advance_ms(2000);
     let mut first_disk = Entries::new();
     crate::create_genesis(&cluster.get_node(1).get_state().snapshot, "secret")
         .apply_to(&mut first_disk);
@@ -267,9 +267,128 @@ fn rollback_to_disks_from_before_the_first_start_gives_no_version_twice() {
     // Otherwise `Cluster` reports the fork before the last assertion does.
     cluster.hashes.clear();
     (1..=3).for_each(|node| cluster.replace_disk(node, first_disk.clone()));
+    cluster
+        .mock_relays
+        .get_mut(&5)
+        .unwrap()
+        .administration_time_ms
+        .take_if(|_| has_relay_5_new_disk);
     cluster.advance_ms(20_000);
-    let outcome = cluster.execute_request(1, build_request("bo"));
+    [first_outcome, cluster.execute_request(1, build_request("bo"))]
+}
+
+#[test]
+fn rollback_to_disks_from_before_the_first_start_gives_no_version_twice() {
+    let [_, outcome] = roll_back_to_first_disks(false);
+    assert_eq!(outcome, Outcome::Refused(crate::Refusal::AwaitingRelays));
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn rollback_of_every_running_node_to_before_the_first_start_gives_no_version_twice() {
+    let [first_outcome, outcome] = roll_back_to_first_disks(true);
     assert!(outcome != first_outcome, "known issue: two changes are {outcome:?}");
+}
+
+fn commit_command(cluster: &mut Cluster, key: &str, command: Command) {
+    let outcome =
+        cluster.execute_request(1, Request { time_ms: 1000, ..Request::new(key, command) });
+    assert!(matches!(outcome, Outcome::Acknowledged(_)), "{outcome:?}");
+}
+
+#[test]
+fn reboot_waits_for_an_added_relay_only_once_it_may_have_enrolled() {
+    for (is_enrolled, is_rolled_back) in [(false, false), (true, false), (true, true)] {
+        let (mut cluster, hash) = (start_with_relays(1), crate::hash_token("node"));
+        cluster.commit_operation(1, build_add_node(4, Role::Relay));
+        let token = crate::EnrolmentToken {
+            hash: hash.clone(),
+            node: Some(4),
+            expires_at_ms: i64::MAX,
+            ..Default::default()
+        };
+        commit_command(&mut cluster, "token", Command::AddEnrolmentToken(token));
+        let old_disk = cluster.copy_disk(1);
+        if is_enrolled {
+            let redemption = crate::Redemption { hash, headset: 0 };
+            commit_command(&mut cluster, "enrol", Command::RedeemEnrolmentToken(redemption));
+        }
+        cluster.update_mock_relay(2, 1);
+        cluster.replace_disk(1, if is_rolled_back { old_disk } else { cluster.copy_disk(1) });
+        cluster.advance_ms(10_000);
+        let expected = Vec::from_iter(is_enrolled.then_some(NodeId(4)));
+        assert_eq!(cluster.get_node(1).get_status().awaited_nodes, expected);
+        assert_eq!(cluster.get_node(1).is_ready(), !is_enrolled);
+    }
+}
+
+#[test]
+fn rollback_reports_a_lost_token_once_and_a_reboot_reports_nothing() {
+    let count_losses = |cluster: &mut Cluster| {
+        cluster.wait_until_converged();
+        cluster.get_node(1).get_state().iter_recent_losses(2000).count()
+    };
+    for has_later_version in [false, true] {
+        let mut cluster = start_with_relays(1);
+        let old_disk = cluster.copy_disk(1);
+        let token =
+            crate::Token { hash: crate::hash_token("t"), name: "t".into(), ..Default::default() };
+        commit_command(&mut cluster, "token", Command::AddToken(token));
+        if has_later_version {
+            commit_command(&mut cluster, "list", Command::EndVoices(()));
+            cluster.update_mock_relay(2, 1);
+        }
+        cluster.advance_ms(2000);
+        cluster.reboot_node(1);
+        assert_eq!(count_losses(&mut cluster), 0);
+        cluster.replace_disk(1, old_disk);
+        let expected_count = 1 + usize::from(has_later_version);
+        assert_eq!(count_losses(&mut cluster), expected_count);
+        cluster.reboot_node(1);
+        assert_eq!(count_losses(&mut cluster), expected_count);
+    }
+}
+
+#[test]
+fn isolated_node_learns_a_revocation_from_a_relay() {
+    for isolated_role in [0, 1] {
+        let mut cluster = start_with_relays(3);
+        let token =
+            crate::Token { hash: crate::hash_token("t"), name: "t".into(), ..Default::default() };
+        commit_command(&mut cluster, "token", Command::AddToken(token));
+        let roles = cluster.get_roles::<3>();
+        let (isolated, other) = (roles[isolated_role], roles[2]);
+        cluster.isolated.insert(isolated);
+        cluster.advance_ms(5000);
+        let outcome =
+            cluster.execute_request(other, Request::new("end", Command::RevokeToken("t".into())));
+        assert!(matches!(outcome, Outcome::Acknowledged(_)));
+        cluster.update_mock_relay(5, other);
+        cluster.advance_ms(1200);
+        let preview = cluster.get_node(isolated).get_revocation_preview().unwrap();
+        assert_eq!(
+            ["t", "secret"].map(|text| preview.find_token(text, 0).is_some()),
+            [false, true]
+        );
+        cluster.isolated.clear();
+        cluster.wait_until_converged();
+        assert!(cluster.get_node(isolated).get_revocation_preview().is_none());
+    }
+}
+
+#[test]
+fn versions_that_are_recovered_from_a_snapshot_are_a_gap_and_a_new_lineage_is_none() {
+    let mut cluster = start_with_relays(1);
+    let (old_disk, before) = (cluster.copy_disk(1), cluster.get_node(1).get_status().revision);
+    add_distributed_user(&mut cluster, "anna");
+    add_distributed_user(&mut cluster, "bo");
+    let last = cluster.get_node(1).get_status().revision;
+    assert_eq!(cluster.get_node(1).get_state().iter_audit_gaps().count(), 0);
+    cluster.set_reachable_controls(3, &[]);
+    cluster.replace_disk(1, old_disk);
+    assert!(confirm_recovery(&mut cluster, 1));
+    cluster.add_user(1, "carl");
+    assert_eq!(Vec::from_iter(cluster.get_node(1).get_state().iter_audit_gaps()), [(before, last)]);
 }
 
 #[test]

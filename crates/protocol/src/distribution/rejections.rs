@@ -8,6 +8,10 @@ pub struct RejectionDigests {
     /// Oldest first.
     #[prost(fixed64, repeated, tag = "1")]
     pub digests: Vec<u64>,
+    /// The greatest time in a current control node's administration log, or 0. Most of its records
+    /// take no version, so only this shows that a rollback has lost some.
+    #[prost(int64, optional, tag = "2")]
+    pub administration_time_ms: Option<i64>,
 }
 
 impl RejectionDigests {

@@ -82,6 +82,9 @@ pub struct RelayReport {
     /// It has an answer to `ControlToRelay::FetchRejections`.
     #[prost(bool, tag = "9")]
     pub has_recovery_data: bool,
+    /// The greatest `RejectionDigests::administration_time_ms` that it has received.
+    #[prost(int64, optional, tag = "20")]
+    pub administration_time_ms: Option<i64>,
 }
 
 /// Alerts whose acknowledgement is in the audit log, for a control group whose disks have rolled back.

@@ -168,6 +168,7 @@ impl Coordinator {
                 .values()
                 .map(|traffic| traffic.datagrams_per_s)
                 .sum(),
+            administration_time_ms: self.replica.store.get_rejections().administration_time_ms,
             has_recovery_data: !self.replica.store.get_rejections().digests.is_empty()
                 || (!self.peers.is_spare && self.alerts.has_closed_alerts()),
         })

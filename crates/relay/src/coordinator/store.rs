@@ -145,7 +145,12 @@ impl Store {
     }
 
     pub fn add_rejections(&mut self, rejections: RejectionDigests) {
-        if self.rejections.merge_digests(rejections.digests) {
+        let known_time_ms = self.rejections.administration_time_ms;
+        self.rejections.administration_time_ms =
+            known_time_ms.max(rejections.administration_time_ms);
+        if self.rejections.merge_digests(rejections.digests)
+            || rejections.administration_time_ms > known_time_ms
+        {
             self.has_unwritten_rejections = true;
             self.request_write();
         }

@@ -107,6 +107,10 @@ impl Connection {
         matches!(self.state, State::Handshaking { expected_peer: None, .. })
     }
 
+    pub fn get_peer(&self) -> Option<Identity> {
+        if let State::Open { peer, .. } = self.state { Some(peer) } else { None }
+    }
+
     /// A client that is connecting to a relay may be a headset.
     pub fn is_between_nodes(&self, context: &Context) -> bool {
         match context.identity {
@@ -159,10 +163,10 @@ impl Connection {
         }
         if let State::Open { streams, .. } = &mut self.state {
             let connection = self.id;
-            let is_access = self.is_headset || matches!(context.identity, Identity::Headset { .. });
+            let has_service = !matches!(context.identity, Identity::Control(_));
             let deliver = |message: Bytes| {
                 loss_reason = loss_reason.take().or(self.query.as_ref().map(|_| "answered".into()));
-                match decode_service_message(&message).filter(|_| is_access) {
+                match decode_service_message(&message).filter(|_| has_service) {
                     Some(_) if self.is_headset && now < self.next_service_message_at => {}
                     Some(payload) => {
                         self.next_service_message_at = now + MIN_SERVICE_INTERVAL;

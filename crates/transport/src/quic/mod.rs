@@ -205,6 +205,12 @@ impl QuicTransport {
         attached.map(|connection| connection.id).collect()
     }
 
+    /// Yields the connections on which the peer has sent a message.
+    pub(crate) fn iter_peers(&self) -> impl Iterator<Item = (ConnectionId, Identity)> {
+        let answered = self.connections.values().filter(|connection| connection.has_answered);
+        answered.filter_map(|connection| Some((connection.id, connection.get_peer()?)))
+    }
+
     /// Closes `connection`, and reports that to both state machines.
     pub(crate) fn abort_connection(
         &mut self,

@@ -34,6 +34,13 @@ impl Prompter {
         }
     }
 
+    /// Returns whether it has queued any of `connections`.
+    pub fn queue_if_idle(&mut self, connections: impl Iterator<Item = ConnectionId>) -> bool {
+        let is_idle = self.queue.is_empty();
+        self.queue.extend(connections.filter(|_| is_idle));
+        is_idle && !self.queue.is_empty()
+    }
+
     pub fn poll_connection(
         &mut self,
         now: LocalTime,

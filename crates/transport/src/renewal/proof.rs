@@ -38,6 +38,7 @@ fn encode_update(update: &CredentialsUpdate, check: &CredentialsCheck) -> Vec<u8
 pub fn build_check(credentials: &Credentials, request: &str) -> Result<CredentialsCheck, PkiError> {
     let device_key = decode_key_pair(credentials.get_device_key())?;
     let mut check = CredentialsCheck {
+        moved_address: None,
         ca_certificate: credentials.tls.ca_certificate.clone(),
         certificate: credentials.tls.certificate.clone(),
         certificate_request: request.into(),

@@ -16,6 +16,7 @@ use crate::pki::NODE_CERTIFICATE_LIFETIME;
 
 /// The control group decides whether a renewal is due, so a device with a wrong clock renews too.
 const CHECK_INTERVAL: Duration = Duration::from_hours(1);
+const MOVE_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// Also the time that a relay has to answer.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -36,7 +37,7 @@ pub(super) enum Input {
     Topology(Arc<Topology>),
     /// A headset's link is up, after it was down.
     LinkRestored,
-    /// A relay asks this headset to check now.
+    /// A relay asks this device to check now.
     Prompt(RotateAuthority),
     /// A relay's answer to this headset's check.
     Answer(Result<CredentialsUpdate, String>),
@@ -44,6 +45,8 @@ pub(super) enum Input {
     Forward(ConnectionId, CredentialsCheck),
     /// Asks the control nodes for their topology.
     FetchTopology,
+    /// See `Renewal::report_address`.
+    Address(SocketAddr),
 }
 
 pub(super) struct Worker {
@@ -60,6 +63,8 @@ pub(super) struct Worker {
     retry_delay: Option<Duration>,
     /// Since when the local clock has called for a renewal.
     due_since: Option<Instant>,
+    /// This node's address, until the topology has it.
+    moved_address: Option<SocketAddr>,
 }
 
 impl Worker {
@@ -84,6 +89,7 @@ impl Worker {
             next_save_at: Instant::now(),
             retry_delay: None,
             due_since: None,
+            moved_address: None,
         }
     }
 
@@ -131,7 +137,13 @@ impl Worker {
                     self.restart_check(draw_time(MAX_CHECK_DELAY));
                 }
                 self.file.set_topology(topology);
+                self.moved_address = self.moved_address.filter(|address| self.is_moved(*address));
             }
+            Input::Address(address) if self.is_moved(address) => {
+                self.moved_address = Some(address);
+                self.restart_check(Instant::now());
+            }
+            Input::Address(_) => {}
             Input::Prompt(step) => {
                 if self.prompted_step.replace(step) != self.prompted_step {
                     self.restart_check(Instant::now());
@@ -162,6 +174,12 @@ impl Worker {
                 }
             }
         }
+    }
+
+    fn is_moved(&self, address: SocketAddr) -> bool {
+        let mut nodes = self.file.credentials.topology.nodes.values();
+        let own = nodes.find(|node| Identity::from(*node) == self.identity);
+        own.is_some_and(|node| node.host.is_some() && node.address != address)
     }
 
     fn restart_check(&mut self, check_at: Instant) {
@@ -202,7 +220,8 @@ impl Worker {
         let has_relay_failed = self.pending.is_some();
         // A repeated check also accepts a late answer to its first attempt.
         match self.pending.take().map_or_else(|| self.file.start_check(), Ok) {
-            Ok(pending) => {
+            Ok(mut pending) => {
+                pending.check.moved_address = self.moved_address;
                 if (!is_headset || has_relay_failed)
                     && self.finish_check(&pending, self.request_update(&pending.check))
                 {
@@ -237,7 +256,8 @@ impl Worker {
             // The cluster's time may be just behind the local clock, so the interval starts short.
             Ok(false) => {
                 let delay = self.due_since.map_or(CHECK_INTERVAL, |since| since.elapsed());
-                self.next_check_at = Instant::now() + delay.clamp(MIN_RETRY_DELAY, CHECK_INTERVAL);
+                let max_delay = self.moved_address.map_or(CHECK_INTERVAL, |_| MOVE_REPORT_INTERVAL);
+                self.next_check_at = Instant::now() + delay.clamp(MIN_RETRY_DELAY, max_delay);
             }
             Err(error) if self.retry_delay >= Some(MIN_LOGGED_RETRY_DELAY) => {
                 tracing::warn!(%error, "cannot renew the certificate")
@@ -249,7 +269,8 @@ impl Worker {
     }
 
     fn request_update(&self, check: &CredentialsCheck) -> Result<CredentialsUpdate, Error> {
-        let addresses = self.collect_api_addresses(self.retry_delay.is_some());
+        let addresses =
+            self.collect_api_addresses(self.retry_delay.is_some() || self.moved_address.is_some());
         // At first only one control node has a new CA's key, so a control node asks each.
         let group_size = if matches!(self.identity, Identity::Control(_)) { 1 } else { usize::MAX };
         let mut last_error = Error::from("no control node has an api_address");

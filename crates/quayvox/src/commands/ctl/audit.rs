@@ -144,7 +144,8 @@ fn format_administration(records: &[AdministrationRecord]) -> String {
 
 fn format_page(page: &AuditPage) -> String {
     let hint = if page.has_more { "\nolder records exist; use --before or --output" } else { "" };
-    format_records(&page.records) + hint
+    let gaps = String::from_iter(page.gaps.iter().map(|gap| format!("\n{}", gap.summary)));
+    format_records(&page.records) + &gaps + hint
 }
 
 fn format_explanation(explanation: &Explanation) -> String {

@@ -5,6 +5,7 @@ mod cluster_time;
 mod intake;
 mod machine;
 mod monitor;
+mod partner;
 mod process;
 pub mod store;
 

@@ -7,15 +7,17 @@ use std::time::Duration;
 use prost::Message;
 use quayvox_protocol::machine::{MessageEndpoint, Timed};
 use quayvox_protocol::recording::{
-    Batch, ClockReply, Evidence, FromRecorder, Query, QueryResult, RecorderHealth, StatusRequest,
-    ToRecorder,
+    BackfillPage, Batch, ClockReply, Evidence, FromRecorder, Query, QueryResult, RecorderHealth,
+    StatusRequest, ToRecorder,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
-use quayvox_routing::{NodeId, Role, Topology};
+use quayvox_routing::{NodeId, Topology};
 
 use crate::cluster_time::ClusterTime;
 use crate::intake::Intake;
+use crate::partner::{PartnerLink, iter_sending_relays};
+use crate::store::BackfillProgress;
 
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A write that takes longer counts as failed.
@@ -35,13 +37,17 @@ pub enum Job {
         time_ms: i64,
         /// Control nodes have confirmed `time_ms`, so it is safe to delete by.
         removes_expired: bool,
+        /// Only with a confirmed `time_ms`.
+        backfill_page: Option<BackfillPage>,
     },
     Query(ConnectionId, Query),
+    ReadBackfillPage(ConnectionId, i64),
 }
 
 pub enum JobResult {
     Written(StoreHealth),
     Answered(ConnectionId, QueryResult),
+    BackfillPageRead(ConnectionId, std::io::Result<BackfillPage>),
 }
 
 /// The fields of the same names in [`RecorderHealth`].
@@ -51,6 +57,8 @@ pub struct StoreHealth {
     pub is_full: bool,
     pub is_nearly_full: bool,
     pub free_bytes: u64,
+    /// Only what is synced.
+    pub backfill: BackfillProgress,
 }
 
 struct Peer {
@@ -59,6 +67,8 @@ struct Peer {
     received_number: Option<u64>,
     /// A batch was ignored. The relay repeats it on its next connection.
     has_gap: bool,
+    /// The last `BackfillRequest` of this recorder.
+    requested_until_ms: Option<i64>,
 }
 
 struct PendingWrite {
@@ -80,6 +90,11 @@ pub struct Recorder {
     pending_query_count: usize,
     store_health: StoreHealth,
     has_found_damage: bool,
+    partner: PartnerLink,
+    /// Waits for the next write.
+    backfill_page: Option<BackfillPage>,
+    /// The partner is known to have records that this recorder lacked.
+    has_backfill_source: bool,
     jobs: VecDeque<Job>,
     commands: VecDeque<TransportCommand>,
 }
@@ -99,6 +114,9 @@ impl Recorder {
             pending_query_count: 0,
             store_health: StoreHealth::default(),
             has_found_damage: false,
+            partner: PartnerLink::default(),
+            backfill_page: None,
+            has_backfill_source: false,
             jobs: VecDeque::new(),
             commands: VecDeque::new(),
         }
@@ -122,7 +140,7 @@ impl Recorder {
     }
 
     pub fn get_health(&self, now: LocalTime) -> RecorderHealth {
-        let StoreHealth { write_error, is_full, is_nearly_full, free_bytes } =
+        let StoreHealth { write_error, is_full, is_nearly_full, free_bytes, backfill } =
             self.store_health.clone();
         let stalled =
             self.pending_writes.front().filter(|write| now > write.started_at + WRITE_TIMEOUT);
@@ -137,6 +155,7 @@ impl Recorder {
             has_found_damage: self.has_found_damage,
             silent_relays: silent.map(|(relay, _)| relay.0).collect(),
             sent_at_micros: now.as_micros(),
+            is_backfilling: self.has_backfill_source && backfill != BackfillProgress::Complete,
         }
     }
 
@@ -160,6 +179,22 @@ impl Recorder {
                     self.close_connections(|peer| peer.has_gap);
                 }
                 self.store_health = health;
+                self.request_backfill_page();
+            }
+            JobResult::BackfillPageRead(connection, result) => {
+                self.pending_query_count -= 1;
+                match result {
+                    Ok(page) => {
+                        let message = FromRecorder::BackfillPage(page).into_bytes();
+                        self.commands.push_back(TransportCommand::SendBulk { connection, message });
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot read recordings for another recorder");
+                        self.peers
+                            .entry(connection)
+                            .and_modify(|peer| peer.requested_until_ms = None);
+                    }
+                }
             }
             JobResult::Answered(connection, result) => {
                 self.pending_query_count -= 1;
@@ -167,6 +202,20 @@ impl Recorder {
                 let message = FromRecorder::QueryResult(result).into_bytes();
                 self.commands.push_back(TransportCommand::SendBulk { connection, message });
             }
+        }
+    }
+
+    /// Older records never take the disk space that new ones need.
+    fn request_backfill_page(&mut self) {
+        let health = &self.store_health;
+        if let BackfillProgress::MissingBefore(until_ms) = health.backfill
+            && health.write_error.is_none()
+            && !health.is_nearly_full
+            && self.time.is_confirmed()
+        {
+            let is_open = |connection: &ConnectionId| self.peers.contains_key(connection);
+            let command = self.partner.request_page((self.node, &self.topology), until_ms, is_open);
+            self.commands.extend(command);
         }
     }
 
@@ -210,6 +259,24 @@ impl Recorder {
             }
             (Identity::Control(_), Ok(ToRecorder::Query(query))) => {
                 self.accept_query(now, connection, query)
+            }
+            (Identity::Recorder(_), _) if self.partner.is_connection(connection) => {
+                if let Ok(FromRecorder::BackfillPage(page)) = FromRecorder::decode(message) {
+                    self.has_backfill_source |= page.from_ms.is_some();
+                    self.backfill_page = Some(page);
+                    self.start_write(now);
+                }
+            }
+            (Identity::Recorder(_), Ok(ToRecorder::BackfillRequest(until_ms))) => {
+                if self.pending_query_count == MAX_PENDING_QUERY_COUNT
+                    || peer.requested_until_ms.replace(until_ms) == Some(until_ms)
+                {
+                    return self
+                        .send_message(connection, FromRecorder::Health(self.get_health(now)));
+                }
+                self.pending_query_count += 1;
+                self.start_write(now);
+                self.jobs.push_back(Job::ReadBackfillPage(connection, until_ms));
             }
             _ => {}
         }
@@ -269,6 +336,7 @@ impl Recorder {
             evidence: self.intake.take_evidence(),
             time_ms: self.time.get_time_ms(now),
             removes_expired: self.time.is_confirmed(),
+            backfill_page: self.backfill_page.take(),
         });
     }
 }
@@ -278,17 +346,22 @@ fn collect_relay_deadlines(
     topology: &Topology,
     now: LocalTime,
 ) -> BTreeMap<NodeId, LocalTime> {
-    let relays = topology.iter_nodes(Role::Relay).filter(|relay| {
-        topology.select_recorders(relay.id).iter().any(|selected| selected.id == recorder)
-    });
+    let relays = iter_sending_relays(recorder, topology);
     relays.map(|relay| (relay.id, now + RELAY_TIMEOUT)).collect()
 }
 
 impl MessageEndpoint for Recorder {
     fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
+        self.partner.handle_transport(&event);
         match event {
             TransportEvent::Connected { connection, peer: identity, .. } => {
-                let peer = Peer { identity, heard_at: now, received_number: None, has_gap: false };
+                let peer = Peer {
+                    identity,
+                    heard_at: now,
+                    received_number: None,
+                    has_gap: false,
+                    requested_until_ms: None,
+                };
                 self.peers.insert(connection, peer);
                 self.close_unlisted_connections();
             }

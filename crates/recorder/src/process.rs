@@ -126,7 +126,13 @@ fn run_jobs(
             Job::Query(connection, query) => {
                 JobResult::Answered(connection, store.run_query(&query))
             }
-            Job::Write { mut evidence, time_ms, removes_expired } => {
+            Job::ReadBackfillPage(connection, until_ms) => {
+                JobResult::BackfillPageRead(connection, store.read_backfill_page(until_ms))
+            }
+            Job::Write { mut evidence, time_ms, removes_expired, backfill_page } => {
+                if let Some(page) = backfill_page {
+                    store.queue_backfill_page(page, time_ms);
+                }
                 if removes_expired {
                     store.drop_misdated_reports(&mut evidence, time_ms);
                 }

@@ -5,7 +5,7 @@ use quayvox_node::Credentials;
 use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_protocol::recording::*;
 use quayvox_protocol::transport::Identity;
-use quayvox_recorder::store::{SegmentKeys, Store};
+use quayvox_recorder::store::{BackfillProgress, SegmentKeys, Store};
 use quayvox_routing::{NodeId, SiteId};
 
 /// The start of an hour.
@@ -234,4 +234,36 @@ fn the_deletion_of_the_newest_file_is_reported_after_a_restart() {
     let (times, has_damage) = query_frames(&open_store(directory.path(), &credentials).unwrap());
     assert_eq!(times, [0]);
     assert!(has_damage, "known issue: the deletion is not reported");
+}
+
+/// Copies one page at `time_ms`, and returns whether one was missing.
+fn copy_page(source: &Store, target: &mut Store, time_ms: i64) -> bool {
+    let progress = target.write_evidence(Evidence::default(), time_ms).backfill;
+    let BackfillProgress::MissingBefore(until_ms) = progress else { return false };
+    // A page can arrive again after a reconnection.
+    for _ in 0..2 {
+        target.queue_backfill_page(source.read_backfill_page(until_ms).unwrap(), time_ms);
+    }
+    assert_eq!(target.write_evidence(Evidence::default(), time_ms).write_error, None);
+    true
+}
+
+#[test]
+fn a_new_store_copies_each_older_record_once_across_restarts() {
+    let (_source_directory, authority, _, mut source) = create_store();
+    let times = [0, 29_999, 30_000, 60_000, 400_000, 410_000];
+    write_frame(&mut source, START_MS - 31 * DAY_MS, START_MS);
+    times.iter().for_each(|time_ms| write_frame(&mut source, START_MS + time_ms, START_MS));
+    let credentials = issue_credentials(&authority, Identity::Recorder(NodeId(2)));
+    let (directory, now_ms) = (tempfile::tempdir().unwrap(), START_MS + 410_000);
+    let open_target = || open_store(directory.path(), &credentials).unwrap();
+    write_frame(&mut open_target(), now_ms, now_ms);
+    while copy_page(&source, &mut open_target(), now_ms) {}
+    assert_eq!(query_frames(&open_target()), (times.to_vec(), false));
+    let mut run_count = 0;
+    assert_eq!(
+        open_target().verify_segments(|section| run_count += section.runs.len()).unwrap(),
+        []
+    );
+    assert_eq!(run_count, times.len(), "an expired frame must not be copied");
 }

@@ -35,6 +35,10 @@ pub fn collect_recorder_problems(state: &NodeState, node: NodeId) -> Vec<(Proble
             "found altered or damaged recordings; run `quayvox recorder --verify` there";
         problems.push((ProblemKind::DiskDamaged, predicate.into()));
     }
+    if health.is_backfilling {
+        let predicate = "is copying older recordings from its partner; keep that one until it ends";
+        problems.push((ProblemKind::NodeRecovering, predicate.into()));
+    }
     let topology = state.get_topology();
     let missing = topology.iter_nodes(Role::Relay).filter(|relay| {
         health.silent_relays.contains(&relay.id.0)

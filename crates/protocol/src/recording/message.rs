@@ -1,4 +1,4 @@
-//! Reliable messages between a recorder and the relays and control nodes that dial it.
+//! Reliable messages between a recorder and the nodes that dial it.
 
 use bytes::Bytes;
 
@@ -22,6 +22,10 @@ pub enum ToRecorder {
     /// From a control node.
     #[prost(message, tag = 4)]
     Query(Query),
+    /// From another recorder, for the page before this time. It is repeated each second until the
+    /// page arrives, and a repeat is answered with `Health`.
+    #[prost(int64, tag = 5)]
+    BackfillRequest(i64),
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -35,17 +39,19 @@ pub enum FromRecorder {
     Health(RecorderHealth),
     #[prost(message, tag = 4)]
     QueryResult(QueryResult),
+    #[prost(message, tag = 5)]
+    BackfillPage(BackfillPage),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct RequestEnvelope {
-    #[prost(oneof = "ToRecorder", tags = "1, 2, 3, 4")]
+    #[prost(oneof = "ToRecorder", tags = "1, 2, 3, 4, 5")]
     message: Option<ToRecorder>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct ResponseEnvelope {
-    #[prost(oneof = "FromRecorder", tags = "1, 2, 3, 4")]
+    #[prost(oneof = "FromRecorder", tags = "1, 2, 3, 4, 5")]
     message: Option<FromRecorder>,
 }
 
@@ -136,6 +142,22 @@ pub struct RecorderHealth {
     /// On the recorder's monotonic clock.
     #[prost(uint64, tag = 8)]
     pub sent_at_micros: u64,
+    /// The recorder is copying older records from its partner.
+    #[prost(bool, tag = 9)]
+    pub is_backfilling: bool,
+}
+
+/// All records from `from_ms` until `until_ms`, of every channel and user.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct BackfillPage {
+    /// `None` if the store has nothing before `until_ms`.
+    #[prost(int64, optional, tag = 1)]
+    pub from_ms: Option<i64>,
+    /// The value of `BackfillRequest`.
+    #[prost(int64, tag = 2)]
+    pub until_ms: i64,
+    #[prost(message, required, tag = 3)]
+    pub evidence: Evidence,
 }
 
 /// Selects the records of an interval.

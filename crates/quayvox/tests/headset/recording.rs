@@ -1,8 +1,8 @@
 //! Recordings and receipts, through faults. Audio is judged from the exported samples.
 
+mod backfill;
 mod clocks;
 mod history;
-mod known_issues;
 
 use std::ops::Range;
 use std::path::PathBuf;

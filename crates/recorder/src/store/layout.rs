@@ -29,6 +29,7 @@ pub(super) fn claim_directory(directory: &Path, cluster: ClusterId) -> anyhow::R
     if !path.exists() {
         create_private_directory(directory)
             .with_context(|| format!("cannot create data_dir {}", directory.display()))?;
+        super::BackfillProgress::Unstarted.write_file(directory)?;
         let manifest = serde_json::to_vec(&Manifest { format_version: FORMAT_VERSION, cluster })?;
         return Ok(write_private_file(&path, &manifest)?);
     }

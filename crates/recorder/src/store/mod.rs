@@ -1,5 +1,6 @@
 //! A recorder's data directory. See `journal/recording.md`.
 
+mod backfill;
 mod block;
 mod keys;
 mod layout;
@@ -12,6 +13,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+pub use backfill::BackfillProgress;
 pub use keys::SegmentKeys;
 use prost::Message;
 use quayvox_node::config::RecorderSection;
@@ -53,6 +55,9 @@ pub struct Store {
     oldest_hour: i64,
     /// The CA that had issued the certificate when the predecessors' keys were last stored.
     listed_authority_id: Option<u64>,
+    /// Includes the pages in `unwritten`.
+    backfill: BackfillProgress,
+    stored_backfill: BackfillProgress,
 }
 
 impl Store {
@@ -74,6 +79,7 @@ impl Store {
             let file = File::open(directory.join(name)).inspect(|file| _ = file.sync_data());
             scan.read_segment((*minute, name), file, |_| false, drop);
         }
+        let backfill = BackfillProgress::read_file(directory);
         Ok(Self {
             directory: directory.into(),
             last_block: scan.last_block,
@@ -89,12 +95,15 @@ impl Store {
             written_sizes: BTreeMap::new(),
             oldest_hour: i64::MIN,
             listed_authority_id: None,
+            backfill,
+            stored_backfill: backfill,
         })
     }
 
     /// Writes and syncs `evidence`. After a failure, the next call repeats what was not written.
     pub fn write_evidence(&mut self, evidence: Evidence, time_ms: i64) -> StoreHealth {
         self.time_ms = time_ms;
+        self.start_backfill(&evidence);
         self.queue_evidence(evidence);
         let free_bytes = read_available_space(&self.directory).unwrap_or(u64::MAX);
         let result = if free_bytes < self.min_free_bytes {
@@ -102,7 +111,9 @@ impl Store {
                 format!("free space is below recorder.min_free_mb, at {free_bytes} bytes");
             Err(io::Error::new(ErrorKind::StorageFull, message))
         } else {
-            self.write_blocks().and_then(|()| self.update_predecessors())
+            self.write_blocks()
+                .and_then(|()| self.update_predecessors())
+                .and_then(|()| self.store_backfill_progress())
         };
         let is_recent = |minute: &i64| (time_ms / MINUTE_MS - minute).abs() <= OPEN_MINUTES;
         self.open_segments.retain(|minute, _| is_recent(minute));
@@ -117,6 +128,7 @@ impl Store {
             is_nearly_full: free_bytes.saturating_sub(self.min_free_bytes)
                 < bytes_per_minute * WARNING_MINUTES,
             free_bytes,
+            backfill: self.stored_backfill,
         }
     }
 

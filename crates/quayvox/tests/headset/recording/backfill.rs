@@ -1,11 +1,10 @@
-//! Open bugs. Each test asserts the correct behaviour, and is expected to fail at that assertion.
+//! A recorder with a new disk gets the older recordings from its partner.
 
 use quayvox_routing::Role;
 
 use super::*;
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_recording_survives_the_loss_of_each_recorders_disk_in_turn() {
     let (mut cluster, [anna]) = start_recorded_crew(2, ["anna"]);
     let interval = record_tone(&cluster, "crew", &anna);
@@ -23,5 +22,5 @@ fn a_recording_survives_the_loss_of_each_recorders_disk_in_turn() {
     let events = fetch_timeline(&cluster, "crew", &interval).events;
     let is_stored =
         events.iter().flat_map(|event| &event.burst).any(|burst| burst.stored_frame_count > 25);
-    assert!(is_stored, "known issue: no recorder holds the first burst");
+    assert!(is_stored, "no recorder holds the first burst");
 }

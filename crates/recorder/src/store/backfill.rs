@@ -1,0 +1,109 @@
+//! Reads and stores the pages by which a recorder with a new `data_dir` gets its partner's records.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use quayvox_node::files::{parse_file, write_private_file};
+use quayvox_protocol::recording::{BackfillPage, Evidence};
+use serde::{Deserialize, Serialize};
+
+use super::layout::{MINUTE_MS, list_hours, list_segments};
+use super::{Scan, Store};
+
+const PROGRESS_NAME: &str = "backfill.json";
+/// About 10 MB at 100 talkers. It divides a minute.
+const PAGE_MS: i64 = 30_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackfillProgress {
+    /// No relay has sent to this directory yet.
+    Unstarted,
+    /// Records before this time, in Unix milliseconds, may be missing.
+    MissingBefore(i64),
+    #[default]
+    Complete,
+}
+
+impl BackfillProgress {
+    pub(super) fn read_file(directory: &Path) -> Self {
+        let path = directory.join(PROGRESS_NAME);
+        if !path.exists() {
+            return Self::Complete;
+        }
+        // Readers remove duplicates, so starting again is safe.
+        parse_file(&path, "backfill progress", |text| serde_json::from_str(text))
+            .inspect_err(|error| tracing::warn!(%error, "restarting the backfill"))
+            .unwrap_or(Self::Unstarted)
+    }
+
+    pub(super) fn write_file(self, directory: &Path) -> io::Result<()> {
+        write_private_file(&directory.join(PROGRESS_NAME), &serde_json::to_vec(&self)?)
+            .map_err(io::Error::other)
+    }
+}
+
+impl Store {
+    /// Returns the newest intact records before `until_ms`.
+    pub fn read_backfill_page(&self, until_ms: i64) -> io::Result<BackfillPage> {
+        let mut page = BackfillPage { until_ms, ..BackfillPage::default() };
+        let last_minute = until_ms.saturating_sub(1).div_euclid(MINUTE_MS);
+        let hours = list_hours(&self.directory)?.into_iter().rev();
+        for hour in hours.filter(|hour| hour * 60 <= last_minute) {
+            let segments = list_segments(&self.directory, hour)?;
+            let mut minutes = segments.iter().map(|(minute, _)| *minute);
+            let Some(minute) = minutes.rfind(|minute| *minute <= last_minute) else { continue };
+            let from_ms = (until_ms.min((minute + 1) * MINUTE_MS) - 1) / PAGE_MS * PAGE_MS;
+            let (interval, mut scan) = (from_ms..until_ms, Scan::new(&self.keys));
+            for (_, name) in segments.iter().filter(|segment| segment.0 == minute) {
+                let append_section = |mut section: Evidence| {
+                    section.runs.retain(|run| interval.contains(&run.span.time_ms));
+                    section.receipts.retain(|receipt| interval.contains(&receipt.span.time_ms));
+                    section.alarms.retain(|alarm| interval.contains(&alarm.time_ms));
+                    section.coverage.retain(|coverage| interval.contains(&coverage.until_ms));
+                    page.evidence.append_records(section);
+                };
+                let file = File::open(self.directory.join(name));
+                scan.read_segment((minute, name), file, |_| true, append_section);
+            }
+            page.from_ms = Some(from_ms);
+            break;
+        }
+        Ok(page)
+    }
+
+    /// Leaves the records of `page` to the next write, unless it is not the next page. `time_ms`
+    /// must be confirmed.
+    pub fn queue_backfill_page(&mut self, page: BackfillPage, time_ms: i64) {
+        if self.backfill != BackfillProgress::MissingBefore(page.until_ms) {
+            return;
+        }
+        let retained = time_ms - self.retention_ms..page.until_ms;
+        self.backfill = match page.from_ms.filter(|from_ms| retained.contains(from_ms)) {
+            Some(from_ms) => {
+                self.queue_evidence(page.evidence);
+                BackfillProgress::MissingBefore(from_ms)
+            }
+            None => BackfillProgress::Complete,
+        };
+    }
+
+    /// Relays send whatever follows their first records.
+    pub(super) fn start_backfill(&mut self, evidence: &Evidence) {
+        if self.backfill == BackfillProgress::Unstarted
+            && let Some(until_ms) = evidence.coverage.iter().map(|coverage| coverage.until_ms).max()
+        {
+            self.backfill = BackfillProgress::MissingBefore(until_ms.max(self.time_ms));
+        }
+    }
+
+    /// Call it only after the queued pages are synced.
+    pub(super) fn store_backfill_progress(&mut self) -> io::Result<()> {
+        if self.stored_backfill != self.backfill {
+            self.backfill.write_file(&self.directory)?;
+            self.stored_backfill = self.backfill;
+        }
+        Ok(())
+    }
+}

@@ -14,8 +14,7 @@ A creator is stored by name, and only `token:` was reserved.
 A creator counts as removed if the present holder of the name is newer than the record. Accounts show their creator, and
 `headset:` is reserved for new accounts.
 
-Still open: the administration log omits a change of sites. Its summary is written by the state machine, so a fix changes
-replicated rules.
+A change of sites is in [administration-log-omits-sites](administration-log-omits-sites.md).
 
 ## Tests
 

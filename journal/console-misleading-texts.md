@@ -15,7 +15,7 @@ Each text was built without the one condition that made it false. The Add button
 
 Each checks its condition. `formatError` converts timestamps for every page. The Add buttons are beside the search field.
 
-Still open: a schedule that ran late shows only its due time.
+A late schedule is in [late-schedule-listed-at-due-time](late-schedule-listed-at-due-time.md).
 
 ## Tests
 

@@ -163,6 +163,10 @@ impl ClientCore {
         }
         let (engine, mut has_new_view) = (&mut self.stack.engine, false);
         let mut has_new_wearer = self.ready_deadline.is_none();
+        if engine.take_selection_reset() {
+            self.controls.pending_channel = self.controls.initial_channel.clone();
+            has_new_wearer = true;
+        }
         while let Some(event) = engine.poll_event() {
             has_new_view |= matches!(event, Event::ViewApplied(_) | Event::HolderChanged { .. });
             has_new_wearer |= matches!(event, Event::HolderChanged { .. });

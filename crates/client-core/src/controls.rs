@@ -25,6 +25,8 @@ pub struct Controls {
     /// `ClientSettings::channel` until it is selected. No other channel is selected
     /// meanwhile, so that no speech goes there.
     pub(crate) pending_channel: Option<String>,
+    /// `ClientSettings::channel`, which applies to each holder of a pooled device.
+    pub(crate) initial_channel: Option<String>,
     user_name: Arc<str>,
 }
 
@@ -33,7 +35,8 @@ impl Controls {
         Self {
             directory: Directory::new(credentials.topology.clone()),
             answered_sender: None,
-            pending_channel: channel,
+            pending_channel: channel.clone(),
+            initial_channel: channel,
             user_name: credentials.name.as_str().into(),
         }
     }

@@ -2,6 +2,7 @@
 
 import time
 from datetime import UTC, datetime
+from urllib.error import HTTPError
 from urllib.parse import urlencode
 
 import pytest
@@ -90,3 +91,22 @@ def test_a_roster_without_a_listen_column_does_not_block_the_undo_of_a_listen_on
     cluster.call_api("/v1/rosters/apply?create_channels=true", roster.encode())
     cluster.run_ctl("undo", str(version))
     assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [f"Yard {crew.suffix}"]
+
+
+def test_an_unchanged_row_with_another_persons_number_needs_confirmation(console, cluster, crew):
+    cluster.apply_operations(
+        {"op": "update_user", "user": crew.talker, "number": f"7{crew.suffix}"}
+    )
+    roster = f"Name;Number;Channel\nOle Holm;7{crew.suffix};{crew.channel}".encode()
+    query = urlencode({"at": format_timestamp(time.time() + 600)})
+    with pytest.raises(HTTPError, match="428"):
+        cluster.call_api(f"/v1/rosters/schedule?{query}", roster)
+    console.open_page("Rosters")
+    console.preview_roster(roster)
+    expect(console.find_row(crew.talker)).to_contain_text("The row names Ole Holm")
+
+
+def test_a_roster_that_changes_nothing_checks_its_expected_version(cluster, crew):
+    roster = f"Name;Channel\n{crew.talker};{crew.channel}".encode()
+    with pytest.raises(HTTPError, match="409"):
+        cluster.call_api("/v1/rosters/apply?expected_version=1", roster)

@@ -363,10 +363,7 @@ def test_a_crew_is_warned_when_the_page_fails_but_not_when_it_closes(cluster, vo
 
 def test_voice_starts_after_the_pages_control_node_has_failed(cluster, voice, sound, native):
     voice.click_button("Turn voice off")
-    voice.page.context.route(f"{cluster.url}/**", lambda route: route.abort())
-    with pause_processes(cluster.control_nodes[0]["pid"]):
-        names = "|".join(node["name"] for node in cluster.control_nodes[1:])
-        expect(Console(voice.page).connection).to_have_attribute("title", re.compile(names))
+    with fail_origin_node(cluster, voice):
         voice.click_button("Turn voice on")
         expect(voice.talk_button).to_contain_text("Hold to talk")
         native.send_command("mode open")
@@ -414,8 +411,42 @@ def test_a_page_that_was_suspended_alarms_until_it_is_acknowledged(voice, voice_
     processes = session.send("SystemInfo.getProcessInfo")["processInfo"]
     with pause_processes(*(item["id"] for item in processes if item["type"] == "renderer")):
         time.sleep(6)
-    banner = voice.page.locator(".voice-alarm").first
+    banner = voice.page.locator(".voice-alarm:visible")
     expect(banner).to_contain_text("page was suspended")
     banner.get_by_role("button", name="Silence").press("Enter")
     expect(banner).to_be_hidden()
     assert voice.page.evaluate("navigator.locks.query().then(({ held }) => held.length)") == 1
+
+
+@contextmanager
+def fail_origin_node(cluster, voice):
+    """Yields once the page follows another control node than the one that served it."""
+    voice.page.context.route(f"{cluster.url}/**", lambda route: route.abort())
+    with pause_processes(cluster.control_nodes[0]["pid"]):
+        names = "|".join(node["name"] for node in cluster.control_nodes[1:])
+        expect(Console(voice.page).connection).to_have_attribute("title", re.compile(names))
+        yield
+
+
+def test_the_talk_channel_survives_a_move_to_another_control_node(cluster, voice, crew):
+    voice.listen_to(crew.other_channel)
+    voice.select_channel(crew.other_channel)
+    voice.click_button("Turn voice off")
+    with fail_origin_node(cluster, voice):
+        voice.click_button("Turn voice on")
+        expect(voice.talk_button).to_contain_text("Hold to talk")
+        assert crew.other_channel in voice.talk_button.inner_text()
+
+
+def test_an_answer_survives_a_move_to_another_control_node(cluster, voice, crew, other_native):
+    voice.click_button("Turn voice off")
+    other_native.send_command("emergency")
+    voice.page.get_by_role("button", name="Answer").wait_for()
+    # The timeout of a selection would otherwise include an election.
+    voice.page.context.add_init_script("""
+      const readTime = performance.now.bind(performance);
+      performance.now = () => readTime() / 5;
+    """)
+    with fail_origin_node(cluster, voice):
+        voice.page.get_by_role("button", name="Answer").press("Enter")
+        expect(voice.talk_button).to_contain_text(crew.listener)

@@ -26,6 +26,18 @@ export const server = { origin: location.origin };
 /** @type {Record<string, string>} What `moveSession` passes on beside the token. */
 export const linkParameters = {};
 
+const link = new URLSearchParams(location.hash.slice(1));
+
+/**
+ * Returns, once, a parameter that `moveSession` passed to this page. It is valid only with that link's token.
+ * @param {string} name
+ */
+export function takeLinkParameter(name) {
+  const value = link.get("token") === getToken() ? link.get(name) : null;
+  link.delete(name);
+  return value;
+}
+
 /** @type {() => boolean} */
 export const canChange = () => session.role !== "viewer";
 
@@ -67,9 +79,9 @@ export function takeEndReason() {
  */
 export function moveSession(origin) {
   if (origin === location.origin) return location.reload();
-  const token = getToken();
+  const parameters = new URLSearchParams({ token: getToken() ?? "", ...linkParameters });
   sessionStorage.clear();
-  location.replace(`${origin}/#${new URLSearchParams({ token: token ?? "", ...linkParameters })}`);
+  location.replace(`${origin}/#${parameters}`);
 }
 
 /** @type {(token: string) => Record<string, string>} */

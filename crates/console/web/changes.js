@@ -1,6 +1,6 @@
 // Submits routing changes, and shows each one's progress until it is in effect.
 
-import { ApiError, getJson, getToken, linkParameters, postJson, session } from "./api.js";
+import { ApiError, getJson, linkParameters, postJson, session, takeLinkParameter } from "./api.js";
 import {
   createBadge,
   createButton,
@@ -58,10 +58,6 @@ let entries = [];
 /** @type {WeakMap<Entry, {sendChange?: SendChange, conflictButton?: HTMLElement}>} What a reload loses. */
 const callbacks = new WeakMap();
 const getStorageKey = () => `quayvox-changes-1:${session.name}`;
-
-const link = new URLSearchParams(location.hash.slice(1));
-/** The entries of a session that has moved here from another control node. */
-const movedEntriesJson = link.get("changes");
 
 /** Returns the JSON of as many entries as fit a link. Those that are in effect are omitted first. */
 function serializeForLink() {
@@ -137,9 +133,7 @@ const updateEntry = (entry, progress) => {
 
 /** Restores this tab's changes from before a reload. */
 export function createChangePane() {
-  // A link's requests may be retried only with that link's token.
-  const isMoved = movedEntriesJson && link.get("token") === getToken();
-  entries = JSON.parse((isMoved ? movedEntriesJson : sessionStorage.getItem(getStorageKey())) ?? "[]");
+  entries = JSON.parse(takeLinkParameter("changes") ?? sessionStorage.getItem(getStorageKey()) ?? "[]");
   Object.defineProperty(linkParameters, "changes", {
     get: serializeForLink,
     enumerable: true,

@@ -1,5 +1,8 @@
 //! Commits the emergency alerts that relays offer, and answers them from the log.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use imbl::OrdMap;
 use quayvox_protocol::access::{Alert, AlertId, OfferTimer};
 use quayvox_protocol::distribution::RelayToControl;
@@ -10,6 +13,8 @@ use crate::{AlertLog, AlertRecord, AlertRecords, Command, Control, Request, Requ
 
 /// A greater change between the Unix time and the monotonic clock is a correction of the former.
 const CLOCK_STEP_THRESHOLD_MS: i64 = 2000;
+/// A follower that catches up may apply an alert's acknowledgement just after its press.
+const FOLLOWER_PUBLICATION_DELAY: Duration = Duration::from_millis(500);
 /// The number of recent changes that are searched for the routes at a press.
 const MAX_SEARCHED_RECORD_COUNT: usize = 10_000;
 
@@ -88,6 +93,8 @@ pub struct AlertRecorder {
     known_log: AlertLog,
     /// Runs while any alert is unlogged.
     offer_timer: Option<OfferTimer>,
+    /// The logged alerts that a follower passes on to relays, which the leader may not reach.
+    due_publications: VecDeque<(LocalTime, AlertId)>,
     needs_commit: bool,
     pending_request: Option<RequestId>,
     next_key: u64,
@@ -102,6 +109,7 @@ impl AlertRecorder {
             unlogged: UnloggedAlerts::default(),
             known_log: AlertLog::default(),
             offer_timer: None,
+            due_publications: VecDeque::new(),
             needs_commit: false,
             pending_request: None,
             next_key: seed,
@@ -197,7 +205,7 @@ impl AlertRecorder {
     }
 
     pub fn synchronize(&mut self, control: &mut Control, now: LocalTime, time_ms: i64) {
-        self.publish_log_changes(control, time_ms);
+        self.publish_log_changes(control, now, time_ms);
         let offset_ms = time_ms - (now.as_micros() / 1000) as i64;
         let step_ms = offset_ms - self.clock_offset_ms.replace(offset_ms).unwrap_or(offset_ms);
         if step_ms.abs() > CLOCK_STEP_THRESHOLD_MS {
@@ -228,11 +236,12 @@ impl AlertRecorder {
         }
     }
 
-    fn publish_log_changes(&mut self, control: &mut Control, time_ms: i64) {
+    fn publish_log_changes(&mut self, control: &mut Control, now: LocalTime, time_ms: i64) {
         let log = control.get_state().alerts.clone();
         let previous = std::mem::replace(&mut self.known_log, log.clone());
         for record in log.iter_changes(&previous) {
             let id = record.alert.id;
+            let was_known = self.unlogged.find_record(&previous, id).is_some();
             for records in [&mut self.unlogged.offered, &mut self.unlogged.unconfirmed] {
                 if records
                     .get(&id)
@@ -243,7 +252,15 @@ impl AlertRecorder {
             }
             if control.is_leader() {
                 control.publish_alert(record.build_message(time_ms));
+            } else if was_known || record.alert.is_open() {
+                self.due_publications.push_back((now + FOLLOWER_PUBLICATION_DELAY, id));
             }
+        }
+        while control.is_ready()
+            && let Some((_, id)) = self.due_publications.pop_front_if(|(time, _)| *time <= now)
+        {
+            log.get_record(id)
+                .inspect(|record| control.publish_alert(record.build_message(time_ms)));
         }
     }
 }

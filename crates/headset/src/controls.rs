@@ -9,6 +9,7 @@ use quayvox_routing::{ChannelId, UserId};
 use rand::RngExt;
 
 use crate::device_lock::CONTACT_CHECK;
+use crate::own_rights::decode_view;
 use crate::talk::Diversion;
 use crate::{CallState, Event, Headset, TalkError, TalkMode};
 
@@ -91,6 +92,12 @@ impl Headset {
     /// `select_channel`.
     pub fn suspend_selection(&mut self) {
         self.transmitter.suspend_selection();
+        self.lock.suspends_selection = true;
+    }
+
+    /// Returns whether a change of the holder has repeated `suspend_selection` since the last call.
+    pub fn take_selection_reset(&mut self) -> bool {
+        std::mem::take(&mut self.lock.has_selection_reset)
     }
 
     /// Selects `channel` in place of the stored selection, without hanging up. With `None`, tells the
@@ -340,7 +347,8 @@ impl Headset {
 
     /// Stops the current alarms, other than emergency alerts, from repeating.
     pub fn acknowledge_alarms(&mut self) {
-        self.record_activity(self.listener.input_at);
+        self.lone_worker.record_acknowledgement(self.listener.input_at);
+        self.update_lone_worker(self.listener.input_at);
         self.call.stop_ringing();
         self.alarms.acknowledge_all();
         self.presence.dropped_members.clear();
@@ -350,7 +358,19 @@ impl Headset {
     /// Sets and stores the longest time without `press_talk` or `acknowledge_alarms`, after which the
     /// headset acts as for `report_fall`. `None` turns the timer off.
     pub fn set_lone_worker_interval(&mut self, now: LocalTime, interval_s: Option<u32>) {
-        self.lone_worker.set_interval(now, interval_s, self.has_holder());
+        let view = self.views.applied.clone().or_else(|| decode_view(&self.store).map(Into::into));
+        let wearer = view.and_then(|view| self.lock.get_wearer(&view));
+        self.lone_worker.set_interval(
+            now,
+            interval_s,
+            wearer.is_some_and(|id| id != self.config.user),
+        );
+        self.update_lone_worker(now);
+    }
+
+    /// Like `set_lone_worker_interval`, but it also applies to a pooled device's later holders.
+    pub fn set_device_lone_worker_interval(&mut self, now: LocalTime, interval_s: Option<u32>) {
+        self.lone_worker.set_interval(now, interval_s, false);
         self.update_lone_worker(now);
     }
 

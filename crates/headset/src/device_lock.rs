@@ -58,11 +58,20 @@ pub(crate) struct DeviceLock {
     device: UserId,
     record: LockRecord,
     pub was_locked_since_pong: bool,
+    /// Each holder starts with no talk channel, until the shell selects one.
+    pub suspends_selection: bool,
+    pub has_selection_reset: bool,
 }
 
 impl DeviceLock {
     pub fn new(device: UserId, record: &LockRecord) -> Self {
-        Self { device, record: record.clone(), was_locked_since_pong: false }
+        Self {
+            device,
+            record: record.clone(),
+            was_locked_since_pong: false,
+            suspends_selection: false,
+            has_selection_reset: false,
+        }
     }
 
     pub fn get_record(&self) -> &LockRecord {

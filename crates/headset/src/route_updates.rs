@@ -156,6 +156,10 @@ impl Headset {
         self.store
             .edit_record(|record| (record.talk_selection, record.volume) = Default::default());
         self.transmitter.clear_selection(&mut self.outputs);
+        if self.lock.suspends_selection {
+            self.transmitter.suspend_selection();
+            self.lock.has_selection_reset = true;
+        }
         self.supervision.take_restored_members();
         if previous.is_some_and(|previous| previous.user.id == view.user.id) {
             return;

@@ -110,7 +110,8 @@ impl Roster {
                 planner.report_issue::<()>(entry.row, message, None);
                 continue;
             }
-            planner.preview.changes.extend((!operations.is_empty()).then_some(change));
+            let is_listed = !operations.is_empty() || change.mismatched_name.is_some();
+            planner.preview.changes.extend(is_listed.then_some(change));
             planner.operations.extend(operations);
             if planner.operations.len() > MAX_OPERATION_COUNT {
                 let message = format!(

@@ -91,7 +91,7 @@ impl EngineLoop {
             core.stack.engine.set_echo_filter(Box::<EchoCanceller>::default());
         }
         if options.lone_worker.is_some() {
-            core.stack.engine.set_lone_worker_interval(now, options.lone_worker);
+            core.stack.engine.set_device_lone_worker_interval(now, options.lone_worker);
         }
         Ok(Self {
             core,

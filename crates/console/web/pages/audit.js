@@ -146,10 +146,11 @@ function createExplanationPanel() {
 /** @param {AbortSignal} signal */
 function createLogPanel(signal) {
   const table = new LiveTable(HEADINGS, ({ version }) => version, createCells, "No change matches.");
+  const gapList = createElement("div", "stack");
   /** Of the last search. `version` is the newest that the search has covered. */
   let results = { filters: {}, records: /** @type {AuditRecord[]} */ ([]), version: 0, lineage: 0 };
 
-  /** @type {(query: import("../api.js").Query) => Promise<{records: AuditRecord[], has_more: boolean}>} */
+  /** @type {(query: import("../api.js").Query) => Promise<{records: AuditRecord[], has_more: boolean, gaps?: {summary: string}[]}>} */
   const fetchPage = (query) =>
     getJson("/v1/changes", { ...query, stale: true, newest_first: true, max_operation_count: 1 });
 
@@ -165,7 +166,12 @@ function createLogPanel(signal) {
     const older = isContiguous ? results.records.filter((record) => record.version <= after) : [];
     Object.assign(results, { records: [...page.records, ...older], version, lineage });
     if (!isContiguous) olderButton.hidden = !page.has_more;
-    if (after === 0) releaseLayout();
+    if (after === 0) {
+      gapList.replaceChildren(
+        ...(page.gaps ?? []).map(({ summary }) => createElement("p", "banner warning", summary)),
+      );
+      releaseLayout();
+    }
     table.renderItems(results.records);
   }
 
@@ -206,7 +212,7 @@ function createLogPanel(signal) {
   /** @type {HTMLFormElement} */
   const form = createForm(fields, "Search", startSearch, createButton("Export CSV", exportLog));
   poller.refreshData();
-  return createPanel("Audit log", poller.notice, form, table.element, createRow(olderButton));
+  return createPanel("Audit log", poller.notice, form, table.element, gapList, createRow(olderButton));
 }
 
 /** @param {AbortSignal} signal */

@@ -1,6 +1,16 @@
 // The page's end of the headset: it starts the Worker, supplies its certificate, and holds its status.
 
-import { ApiError, canChange, getJson, getToken, moveSession, postJson, server } from "../api.js";
+import {
+  ApiError,
+  canChange,
+  getJson,
+  getToken,
+  linkParameters,
+  moveSession,
+  postJson,
+  server,
+  takeLinkParameter,
+} from "../api.js";
 import { formatError, formatShortTime, showToast } from "../dom.js";
 import { updateScreenLock } from "../suspension.js";
 import { startInterval, startTimeout } from "../timers.js";
@@ -9,6 +19,10 @@ import { AudioDevices } from "./devices.js";
 import { getSettings } from "./settings.js";
 
 const STATE_KEY = "quayvox-voice-state-1";
+/** In characters. The list of changes takes the other half of a link. */
+const MAX_MOVED_STATE_LENGTH = 200_000;
+/** The headset takes it for damaged, and so selects none of several channels. */
+const UNKNOWN_STATE = "[0]";
 const SESSION_TOKEN_PREFIX = "qvs1.";
 /** A new grant brings the next CA of a rotation, and new relays. */
 const GRANT_INTERVAL_MS = 30_000;
@@ -179,6 +193,25 @@ export function explainUnavailability() {
   return "WebTransport" in globalThis
     ? ""
     : "Voice needs a browser with WebTransport, such as Chrome, Edge or Firefox.";
+}
+
+/** Call it after sign-in. The talk channel and a call then survive a move to another control node. */
+export function adoptMovedState() {
+  for (const [identity, state] of JSON.parse(takeLinkParameter("headsets") ?? "[]"))
+    sessionStorage.setItem(`${STATE_KEY}:${identity}`, state);
+  Object.defineProperty(linkParameters, "headsets", {
+    get: serializeStates,
+    enumerable: true,
+    configurable: true,
+  });
+}
+
+function serializeStates() {
+  const entries = Object.entries(sessionStorage).filter(([key]) => key.startsWith(`${STATE_KEY}:`));
+  const isTooLong = JSON.stringify(entries).length > MAX_MOVED_STATE_LENGTH;
+  return JSON.stringify(
+    entries.map(([key, state]) => [key.split(":")[1], isTooLong ? UNKNOWN_STATE : state]),
+  );
 }
 
 export function startVoice() {

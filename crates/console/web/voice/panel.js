@@ -1,11 +1,13 @@
 // The voice controls. They are a bar above every page, and fill the Voice page, which suits a phone.
 
+import { takeLinkParameter } from "../api.js";
 import { createButton, createElement, setText } from "../dom.js";
 import { store } from "../store.js";
 import { createAlarmBanner, startVoiceAlarm } from "./alarm.js";
 import { showCallDialog } from "./calls.js";
 import { createChannelList, showListenDialog } from "./channels.js";
 import {
+  adoptMovedState,
   explainUnavailability,
   findProblem,
   publishVoiceUpdate,
@@ -14,7 +16,7 @@ import {
   subscribeToVoice,
   voice,
 } from "./client.js";
-import { isSelectionPending, requestSelection } from "./selection.js";
+import { isSelectionPending, requestAnswer } from "./selection.js";
 import { getSettings, loadSettings, updateSettings } from "./settings.js";
 import { attachTalkButton, listenForTalkControls, startBinding, talkControl } from "./talk_control.js";
 
@@ -135,12 +137,15 @@ function createSettings(signal) {
  */
 export function createVoiceBar(signal) {
   const bar = createVoiceControls("voice-bar", signal);
+  adoptMovedState();
   if (explainUnavailability()) stopVoice();
   else if (!voice.isOn && loadSettings().isEnabled) startVoice();
   if (!isInitialized) {
     isInitialized = true;
     listenForTalkControls();
     startVoiceAlarm();
+    const sender = takeLinkParameter("answer");
+    if (sender) requestAnswer(sender);
   }
   publishVoiceUpdate();
   return bar;
@@ -189,7 +194,7 @@ export function createVoicePage(signal) {
 export function createAnswerButton(userName) {
   function answerEmergency() {
     if (!voice.isOn) setVoiceEnabled(true);
-    requestSelection(`answer-emergency ${userName}`, ({ emergency_of }) => emergency_of === userName);
+    requestAnswer(userName);
   }
   return !explainUnavailability() && createButton("Answer", answerEmergency, "link");
 }

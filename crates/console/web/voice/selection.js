@@ -1,5 +1,6 @@
 // Gives the talk button to a channel as soon as the headset has its speak right.
 
+import { linkParameters } from "../api.js";
 import { showToast } from "../dom.js";
 import { publishVoiceUpdate, sendCommand, subscribeToVoice, voice } from "./client.js";
 
@@ -13,11 +14,22 @@ let pendingSelection;
 
 /** @type {(command: string, isTarget: ChannelFilter) => void} */
 export const requestSelection = (command, isTarget) => {
+  cancelSelection();
   pendingSelection = { command, isTarget, expiresAt: performance.now() + SELECTION_TIMEOUT_MS };
   publishVoiceUpdate();
 };
 
-export const cancelSelection = () => (pendingSelection = undefined);
+/** @param {string} userName The sender of an emergency. */
+export function requestAnswer(userName) {
+  requestSelection(`answer-emergency ${userName}`, ({ emergency_of }) => emergency_of === userName);
+  // Starting voice may move the page to another control node.
+  if (pendingSelection) linkParameters.answer = userName;
+}
+
+export function cancelSelection() {
+  pendingSelection = undefined;
+  delete linkParameters.answer;
+}
 
 /** Meanwhile, a press would go to the previous channel. */
 export const isSelectionPending = () => performance.now() <= (pendingSelection?.expiresAt ?? -Infinity);

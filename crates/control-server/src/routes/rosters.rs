@@ -8,12 +8,12 @@ use quayvox_api::types::{
     Acknowledgement, ChangeRequest, ErrorCode, RosterAcknowledgement, Schedule,
 };
 use quayvox_api::{generate_key, parse_time};
-use quayvox_control::{ChangeCommand, Command, ConflictRule};
+use quayvox_control::{ChangeCommand, Command, ConflictRule, EffectTracker};
 use quayvox_roster::{
     ExportFormat, ParseRosterError, Plan, PlanOptions, Roster, RosterPreview, UserChange,
     resembles_name,
 };
-use quayvox_routing::{Operation, Revision, Snapshot, Version};
+use quayvox_routing::{Change, Operation, Revision, Snapshot, UserId, Version};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::block_in_place;
@@ -22,6 +22,7 @@ use utoipa::IntoParams;
 use super::changes::{authorize_retry, reject_as_conflict, submit_change};
 use super::prelude::*;
 use super::schedules::add_schedule;
+use crate::analysis::effect::create_tracker;
 use crate::analysis::name_ids::{NameIds, Reference, find_entity_id, require_entity_name};
 use crate::analysis::safety::SafetyRisks;
 use crate::http::Body;
@@ -32,6 +33,9 @@ const MAX_LISTED_CONFLICT_COUNT: usize = 10;
 const MAX_FILE_ID_LENGTH: usize = 100;
 /// A roster with more names keeps its [`PARSER`] permit until its request ends.
 const MAX_CONCURRENT_NAME_COUNT: usize = 50_000;
+
+/// The number of earlier changes whose effect a roster that alters nothing checks.
+const MAX_CHECKED_VERSION_COUNT: usize = 8;
 
 /// A small workbook can expand to hundreds of megabytes, so one is parsed at a time.
 static PARSER: Semaphore = Semaphore::const_new(1);
@@ -240,7 +244,8 @@ async fn preview_roster(
 
 /// Apply a roster atomically
 ///
-/// A roster that alters nothing is acknowledged with the current version.
+/// A roster that alters nothing is acknowledged with the current version, or with that of an earlier
+/// change to one of its users which is not yet in effect.
 #[utoipa::path(post, path = "/v1/rosters/apply", params(RosterQuery),
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, body = RosterAcknowledgement)))]
@@ -275,7 +280,10 @@ async fn apply_roster(
         RosterAcknowledgement { acknowledgement, is_empty: false, skipped_users, hidden_row_count }
     };
     let submit_empty_roster = async |skipped_users| {
-        let revision = caller.submit_command(&key, empty_command.clone()).await?;
+        let mut revision = caller.submit_command(&key, empty_command.clone()).await?;
+        let lagging =
+            block_in_place(|| find_lagging_version(&caller.get_state(), &roster, revision));
+        revision.version = lagging.unwrap_or(revision.version);
         Ok(Json(RosterAcknowledgement { is_empty: true, ..acknowledge(revision, skipped_users) }))
     };
     // Both commands only return the key's stored result, if they match it.
@@ -311,6 +319,14 @@ async fn apply_roster(
     let operations = plan.into_operations().map_err(HttpError::invalid)?;
     let submission = async {
         if operations.is_empty() {
+            if let Some(expected) =
+                query.expected_version.filter(|version| *version != revision.version.0)
+            {
+                return Err(reject_as_conflict(format!(
+                    "expected_version is {expected}, but the current version is {}",
+                    revision.version
+                )));
+            }
             return submit_empty_roster(Some(skipped_users)).await;
         }
         let request = ChangeRequest {
@@ -336,6 +352,28 @@ async fn apply_roster(
         Err(_) if caller.get_state().has_key(&caller.actor, &key) => fetch_earlier_result().await,
         result => result,
     }
+}
+
+/// Returns the newest version up to `revision` that edited a user of `roster`, and is not in effect.
+fn find_lagging_version(state: &NodeState, roster: &Roster, revision: Revision) -> Option<Version> {
+    let (snapshot, mut references) = (&state.snapshot, Reference::collect_from_roster(roster));
+    references.retain(|reference| reference.kind == quayvox_routing::EntityKind::User);
+    let ids = NameIds::new(snapshot, &references);
+    let users = references
+        .iter()
+        .filter_map(|reference| snapshot.users.get(&UserId(ids.get_id(*reference)?)));
+    let is_lagging =
+        |mut tracker: EffectTracker| !tracker.check_effect(&state.evidence, &snapshot.topology);
+    // A repeated mute waits for all earlier changes to its user, and needs no earlier snapshot.
+    let mutes = Change::from_iter(users.clone().map(|user| Operation::mute_user(&user.name)));
+    if revision.lineage != snapshot.revision.lineage
+        || !is_lagging(EffectTracker::new(snapshot, snapshot, &mutes, &state.evidence))
+    {
+        return None;
+    }
+    let versions = BTreeSet::from_iter(users.map(|user| user.get_edit_version()));
+    let mut newest = versions.range(..=revision.version).rev().take(MAX_CHECKED_VERSION_COUNT);
+    newest.find(|version| create_tracker(state, **version).is_some_and(is_lagging)).copied()
 }
 
 /// Returns the users of the `submitted` operations that the change `version` does not include.

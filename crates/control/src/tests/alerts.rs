@@ -167,3 +167,23 @@ fn an_alert_that_arrives_after_a_move_has_the_channels_of_its_press() {
     });
     assert_eq!(channels, [["Crane"], ["Yard"]]);
 }
+
+#[test]
+fn a_follower_passes_logged_alerts_to_its_relays() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, follower, _] = cluster.get_roles();
+    let mut fixture = Fixture::start(cluster, follower);
+    let progress = [build_alert(1), build_alert(1).into_acknowledged("dora")].map(|alert| {
+        let (time_ms, now) = (fixture.time_ms, fixture.cluster.now);
+        let records = vec![crate::AlertRecord::new(time_ms, alert)];
+        let command = crate::Command::RecordAlerts(crate::AlertRecords { records });
+        fixture
+            .cluster
+            .get_node(leader)
+            .submit(now, crate::Request::new(time_ms.to_string(), command));
+        fixture.cluster.advance_ms(200);
+        fixture.cluster.outcomes.clear();
+        fixture.advance_ms(1000)
+    });
+    assert_eq!(progress, [[AlertProgress::OpenAndLogged], [AlertProgress::Closed]]);
+}

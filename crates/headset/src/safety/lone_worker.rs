@@ -61,6 +61,11 @@ impl LoneWorkerTimer {
         }
     }
 
+    /// Like `record_activity`, for a command whose `time` is only a lower bound.
+    pub fn record_acknowledgement(&mut self, time: LocalTime) {
+        self.record_activity(time.max(self.started_at));
+    }
+
     /// A sensor that repeats its report does not postpone the emergency.
     pub fn start_warning(&mut self, now: LocalTime) {
         if !std::mem::replace(&mut self.record.is_warning, true) {

@@ -276,7 +276,7 @@ fn the_next_holder_gets_the_talk_mode_and_the_lone_worker_interval_of_the_device
     for (mode, interval_s) in [(TalkMode::Off, Some(600)), (TalkMode::OpenMicrophone, None)] {
         let mut testbed = start_testbed();
         testbed.restart_client(UNIT);
-        testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, interval_s);
+        testbed.clients[UNIT].engine.set_device_lone_worker_interval(testbed.now, interval_s);
         testbed.advance_millis(1500);
         testbed.set_talk_mode(UNIT, mode);
         testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, Some(9000));
@@ -554,4 +554,20 @@ fn a_locked_unit_counts_no_missed_frames() {
     present_badge(&mut testbed, "nobody", 5000);
     present_badge(&mut testbed, "anna", 5000);
     assert_eq!(testbed.clients[UNIT].engine.get_counters().missed_frame_count, 0);
+}
+
+#[test]
+fn an_interval_that_a_holder_sets_before_the_first_view_ends_with_the_holding() {
+    let mut testbed = start_testbed();
+    testbed.apply_change([SignOut { device: "unit".into() }.into()]);
+    testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, Some(600));
+    present_badge(&mut testbed, "anna", 1000);
+    testbed.restart_client(UNIT);
+    testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, None);
+    testbed.advance_millis(1500);
+    present_badge(&mut testbed, "bo", 1000);
+    assert_eq!(
+        testbed.clients[UNIT].engine.get_status(testbed.now).lone_worker_interval_s,
+        Some(600)
+    );
 }

@@ -273,3 +273,12 @@ fn a_delayed_sign_out_whose_reply_is_lost_does_not_override_a_later_badge() {
     }
     assert!(applied_count > 0, "no sign-out applied late");
 }
+
+#[test]
+fn an_acknowledgement_directly_after_a_fall_cancels_its_warning() {
+    let mut testbed = Testbed::start(1);
+    testbed.clients[TALKER].engine.report_fall(testbed.now + Duration::from_micros(1));
+    testbed.clients[TALKER].engine.acknowledge_alarms();
+    testbed.advance_millis(16_000);
+    assert_eq!(testbed.get_alarms(TALKER), []);
+}

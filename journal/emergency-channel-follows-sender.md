@@ -18,3 +18,4 @@ alert is not reverted if its change cannot be undone.
 
 **Changed test.** `an_emergency_outlives_its_sender_and_restarts_and_stays_on_record` expected the sender's later channel, which is
 this bug. It now expects the channel of the press.
+Likewise, `test_repeated_presses_are_one_row_that_follows_the_sender` expects the new channel after the next press, not after the move.

@@ -125,8 +125,8 @@ def test_repeated_presses_are_one_row_that_follows_the_sender(console, cluster, 
     talker.send_command("emergency")
     expect(row).to_contain_text(crew.channel)
     cluster.run_ctl("move", crew.talker, f"--from={crew.channel}", f"--to={crew.other_channel}")
-    expect(row).to_contain_text(crew.other_channel)
     wait_until(lambda: talker.send_command("emergency") or "pressed" in row.inner_text())
+    expect(row).to_contain_text(crew.other_channel)
     expect(row).to_have_count(1)
 
 

@@ -26,8 +26,8 @@ The first rule looked free, since keys make duplicates safe. But each minority n
 client must wait for all of its attempts. It also sent a slow, large batch to every node. The second rule fixed that and made the worst
 refusal slower, which was not expected: the two waits ran one after the other.
 
-The cost of the chosen rule: a client whose node is in a minority can get one refusal although it could reach the majority. Its next
-request probes again.
+That rule refused a client whose node was in a minority, although it could reach the majority. A later attempt is now allowed on a
+node that first answers a linearizable read: see [late-refusal-ignores-majority.md](late-refusal-ignores-majority.md).
 
 ## Retried requests that return secrets
 

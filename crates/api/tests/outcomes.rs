@@ -34,6 +34,8 @@ enum MockNode {
     Ready,
     ReadOnly,
     NoLeader,
+    /// Reports that it is ready, and refuses reads.
+    InMinority,
     Stopped,
 }
 
@@ -82,13 +84,15 @@ async fn serve_node(
 ) {
     let get_health = move |lock: NodeLock| async move {
         let _guard = lock.lock().await;
-        let (ready, read_only) = (node == Ready, node == ReadOnly);
+        let (ready, read_only) = (matches!(node, Ready | MockNode::InMinority), node == ReadOnly);
         Json(Health { ready, read_only, recovering: false, message: "no leader".into() })
     };
     let post_change = move |lock: NodeLock, Json(body): Json<ChangeRequest>| {
         answer_change(script, lock, body.key)
     };
+    let read_status = if node == Ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     let router = Router::new()
+        .route("/v1/sites", get(async move || read_status))
         .route("/healthz", get(get_health))
         .route("/v1/changes", post(post_change).get(|| async { "records" }))
         .with_state(Arc::default());
@@ -206,10 +210,13 @@ async fn does_not_duplicate_a_slow_attempt_on_a_responsive_node() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue:")]
 async fn tries_the_majority_after_a_late_refusal() {
-    match submit_change(&[Ready; 3], &[Reply::DelayedError(Refused), Acknowledge]).await.0 {
-        Err(RequestError::Refused(reason)) => panic!("known issue: refused with {reason:?}"),
-        result => drop(result.unwrap()),
-    }
+    let outcome = submit_change(&[Ready; 3], &[Reply::DelayedError(Refused), Acknowledge]).await;
+    assert!(matches!(outcome, (Ok(_), 2)), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn does_not_wait_for_a_second_node_of_a_minority() {
+    let outcome = submit_change(&[MockNode::InMinority; 2], &[Reply::DelayedError(Refused)]).await;
+    assert!(matches!(outcome, (Err(RequestError::Refused(_)), 1)), "{outcome:?}");
 }

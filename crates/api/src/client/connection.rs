@@ -52,7 +52,8 @@ pub(super) fn build_connections(config: &ClientConfig) -> Result<Vec<Connection>
             .pool_idle_timeout(None)
             .http2_prior_knowledge()
             .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
-            .http2_keep_alive_timeout(KEEP_ALIVE_INTERVAL)
+            // A ping waits behind an upload, which may take the whole timeout.
+            .http2_keep_alive_timeout(KEEP_ALIVE_INTERVAL.max(config.timeout))
             .http2_keep_alive_while_idle(true)
             .build()?;
         Ok(Connection { address, token: token.map(String::from), http })
@@ -94,7 +95,10 @@ fn build_tls_config(config: &ClientConfig) -> Result<rustls::ClientConfig, Confi
 impl Connection {
     /// Sends `request` once, and returns the whole body.
     pub async fn send_request(&self, request: &Request) -> Result<Bytes, RequestError> {
-        let response = self.open_response(request).await?;
+        self.read_body(self.open_response(request).await?).await
+    }
+
+    pub async fn read_body(&self, response: reqwest::Response) -> Result<Bytes, RequestError> {
         response.bytes().await.map_err(|error| self.classify_error(&error))
     }
 
@@ -118,7 +122,7 @@ impl Connection {
         if status.is_success() {
             return Ok(response);
         }
-        let body = response.bytes().await.map_err(|error| self.classify_error(&error))?;
+        let body = self.read_body(response).await?;
         Err(match serde_json::from_slice::<ApiError>(&body) {
             Ok(error) if error.code == ErrorCode::Refused => RequestError::Refused(error.message),
             Ok(error) if error.code == ErrorCode::Unknown => RequestError::Unknown(error.message),

@@ -3,6 +3,7 @@
 //! A write is reported as refused only if every attempt is known never to apply. After an attempt
 //! with an unknown outcome, only the committed result of the request's key ends the uncertainty.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,10 @@ use crate::types::Health;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How often a node with an open attempt is probed, and how long it has to answer.
 const LIVENESS_TIMEOUT: Duration = Duration::from_millis(350);
+/// A probe waits behind a request's body, which is assumed to leave at least at this rate.
+const MIN_UPLOAD_BYTES_PER_S: f64 = 32_000.0;
+/// A small linearizable read, which only a node with a majority answers.
+const MAJORITY_PROBE_PATH: &str = "/v1/sites";
 /// How long a probe round waits for a ready node after a node that is not ready has answered.
 const PROBE_GRACE_PERIOD: Duration = Duration::from_millis(400);
 const UNREACHABLE_MESSAGE: &str =
@@ -41,6 +46,8 @@ impl Client {
         // 1.7 s by default: longer than an election, and short enough for a prompt refusal.
         let mut refusal_deadline = start + self.timeout * 3 / 8;
         let is_write = request.kind == RequestKind::Write;
+        let mut proof_needed_at = None;
+        let is_downloading = &AtomicBool::new(false);
         let mut attempts = FuturesUnordered::new();
         let mut pending_indexes = Vec::new();
         let mut unknown_reason = None;
@@ -49,6 +56,19 @@ impl Client {
         loop {
             let can_refuse = attempts.is_empty() && unknown_reason.is_none();
             let deadline = if can_refuse { refusal_deadline } else { start + self.timeout };
+            let next_index = async {
+                if let Some(&index) = pending_indexes.last() {
+                    sleep(delay).await;
+                    self.wait_for_silence(index, request, is_downloading).await;
+                } else if !delay.is_zero() {
+                    sleep(delay).await;
+                } else if let Some(index) = self.get_preferred_index() {
+                    return index;
+                }
+                let proof_needed_at = proof_needed_at.filter(|_| can_refuse);
+                self.select_node(request, &pending_indexes, proof_needed_at, &mut refusal_reason)
+                    .await
+            };
             tokio::select! {
                 biased;
                 Some((index, result)) = attempts.next() => {
@@ -65,18 +85,28 @@ impl Client {
                         }
                         Err(RequestError::Unknown(reason) | RequestError::Refused(reason)) => {
                             refusal_reason = reason;
-                            // A node waits 1.4 s for an election; do not wait for a second node too.
-                            refusal_deadline = start + self.timeout * 3 / 10;
+                            // A node waits 1.4 s for an election. A second node must prove that it
+                            // will not wait too.
+                            if proof_needed_at.replace(start + self.timeout * 3 / 10).is_none() {
+                                refusal_deadline = refusal_deadline.max(Instant::now() + self.timeout / 16).min(start + self.timeout);
+                            }
                         }
                         Ok(_) | Err(RequestError::Invalid(_)) => return result,
                     }
                     delay = RETRY_DELAY;
                 }
                 () = sleep_until(deadline) => break,
-                index = self.select_node(request, delay, &pending_indexes, &mut refusal_reason) => {
+                index = next_index => {
                     pending_indexes.push(index);
                     let connection = &self.connections[index];
-                    attempts.push(async move { (index, connection.send_request(request).await) });
+                    let attempt = async move {
+                        let response = connection.open_response(request).await?;
+                        is_downloading.store(true, Ordering::Relaxed);
+                        let body = connection.read_body(response).await;
+                        is_downloading.store(false, Ordering::Relaxed);
+                        body
+                    };
+                    attempts.push(async move { (index, attempt.await) });
                     delay = LIVENESS_TIMEOUT;
                 }
             }
@@ -108,7 +138,10 @@ impl Client {
     ) -> Result<impl Stream<Item = Bytes> + use<>, RequestError> {
         let (mut reason, limit) = (UNREACHABLE_MESSAGE.to_string(), self.timeout);
         let open_response = async {
-            let index = self.select_node(request, Duration::ZERO, &[], &mut reason).await;
+            let index = match self.get_preferred_index() {
+                Some(index) => index,
+                None => self.select_node(request, &[], None, &mut reason).await,
+            };
             self.connections[index].open_response(request).await
         };
         let response =
@@ -122,37 +155,50 @@ impl Client {
         *self.preferred_index.lock().expect("no panic while locked") = index;
     }
 
-    /// Waits for `delay`, then until a node outside `pending_indexes` can serve `request`.
+    fn get_preferred_index(&self) -> Option<usize> {
+        *self.preferred_index.lock().expect("no panic while locked")
+    }
+
+    async fn probe_health(&self, index: usize) -> Result<Option<Health>, RequestError> {
+        let body = self.connections[index].send_request(&Request::get("/healthz")).await?;
+        Ok(serde_json::from_slice(&body).ok())
+    }
+
+    /// Returns once node `index`, which has an open attempt of `request`, misses a probe. A
+    /// responsive node answers by itself, so a second attempt would only delay a refusal.
+    async fn wait_for_silence(&self, index: usize, request: &Request, is_downloading: &AtomicBool) {
+        let body_size = request.body.as_ref().map_or(0, |(_, body)| body.len());
+        let upload_duration = Duration::from_secs_f64(body_size as f64 / MIN_UPLOAD_BYTES_PER_S);
+        let limit = LIVENESS_TIMEOUT + upload_duration.min(self.timeout / 3);
+        while matches!(timeout(limit, self.probe_health(index)).await, Ok(Ok(Some(_))))
+            || is_downloading.load(Ordering::Relaxed)
+        {
+            sleep(LIVENESS_TIMEOUT).await;
+        }
+    }
+
+    /// Waits until a node outside `pending_indexes` can serve `request`. A node reports that it is
+    /// ready for some time after it has lost the majority, so from `proof_needed_at` it must also
+    /// answer a read.
     async fn select_node(
         &self,
         request: &Request,
-        delay: Duration,
         pending_indexes: &[usize],
+        proof_needed_at: Option<Instant>,
         refusal_reason: &mut String,
     ) -> usize {
-        if delay.is_zero() {
-            if let Some(index) = *self.preferred_index.lock().expect("no panic while locked") {
-                return index;
-            }
-        } else {
-            sleep(delay).await;
-        }
-        let probe = &Request::get("/healthz");
         let probe_node = |index: usize, delay| async move {
             if let Some(delay) = delay {
                 sleep(delay).await;
             }
-            let body = self.connections[index].send_request(probe).await;
-            (index, body.map(|body| serde_json::from_slice::<Health>(&body).ok()))
-        };
-        // A responsive node answers by itself. A second attempt would only delay a refusal.
-        if let Some(&index) = pending_indexes.last() {
-            while let Ok((_, Ok(Some(_)))) =
-                timeout(LIVENESS_TIMEOUT, probe_node(index, None)).await
+            let read = Request::get(MAJORITY_PROBE_PATH);
+            if proof_needed_at.is_some_and(|time| Instant::now() >= time)
+                && self.connections[index].send_request(&read).await.is_err()
             {
-                sleep(LIVENESS_TIMEOUT).await;
+                return (index, Ok(None));
             }
-        }
+            (index, self.probe_health(index).await)
+        };
         let mut probes: FuturesUnordered<_> = (0..self.connections.len())
             .filter(|index| !pending_indexes.contains(index))
             .map(|index| probe_node(index, None))

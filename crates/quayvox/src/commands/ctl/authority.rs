@@ -102,6 +102,8 @@ impl RotationClient<'_> {
     async fn begin_phase(&mut self, phase: RotationPhase) -> anyhow::Result<RotationStatus> {
         let key = format!("{}/{}", self.context.key, phase as i32);
         let body = RotationRequest { key, phase, confirmed: self.context.options.confirm };
+        // Fails before the phase begins if the file cannot take the new CA.
+        self.write_ca_certificate(self.config.ca_certificate.clone())?;
         let status = self.fetch_status(Request::post_json(ROTATION_PATH, &body)).await?;
         self.has_begun_phase = true;
         Ok(status)
@@ -110,13 +112,17 @@ impl RotationClient<'_> {
     async fn fetch_status(&mut self, request: Request) -> anyhow::Result<RotationStatus> {
         let status: RotationStatus = Client::new(self.config.clone())?.fetch_json(request).await?;
         if status.ca_certificate != self.config.ca_certificate {
-            let path = &self.context.cluster_path;
-            let ca_certificate = status.ca_certificate.clone();
-            let file = ClusterFile { ca_certificate, ..ClusterFile::read_file(path)? };
-            write_private_file(path, &serde_json::to_vec_pretty(&file)?)?;
-            self.config.ca_certificate = file.ca_certificate;
+            self.write_ca_certificate(status.ca_certificate.clone())?;
         }
         Ok(status)
+    }
+
+    fn write_ca_certificate(&mut self, ca_certificate: String) -> anyhow::Result<()> {
+        let path = &self.context.cluster_path;
+        let file = ClusterFile { ca_certificate, ..ClusterFile::read_file(path)? };
+        write_private_file(path, &serde_json::to_vec_pretty(&file)?)?;
+        self.config.ca_certificate = file.ca_certificate;
+        Ok(())
     }
 
     async fn wait_for_devices(&mut self) -> anyhow::Result<RotationStatus> {

@@ -56,7 +56,8 @@ pub fn check_recording(history: &History, violations: &mut Violations) {
     }
     for (index, burst) in recording.bursts.iter().enumerate() {
         if burst.has_audio
-            && captures.iter_runs(burst).any(|(_, run)| !is_recorded(run.first_stamp.channel))
+            && (!channels.iter().any(|channel| channel.recorded)
+                || captures.iter_runs(burst).any(|(_, run)| !is_recorded(run.first_stamp.channel)))
         {
             violations.record_violation(Recording, || {
                 format!("{burst:?} has audio of an unrecorded channel")

@@ -35,7 +35,7 @@ groups:
         expr: |
           max by (kind, subject, severity) (quayvox_problem{
             kind!~"site_unreachable|headsets_unreachable|sites_disconnected|trunk_down|no_redundancy",
-            kind!~"line_.*|node_unreachable|node_recovering|disk_failing|late_speech|recorder_disk_.*"})
+            kind!~"line_.*|node_unreachable|recorder_disk_.*"})
         for: 1m
         annotations:
           summary: "{{ $labels.subject }} has the problem {{ $labels.kind }}. Run `quayvox ctl status`."
@@ -96,7 +96,7 @@ groups:
       - alert: QuayvoxLateSpeech
         expr: max by (site) (rate(quayvox_listener_on_time_frames_total[5m]) / rate(quayvox_listener_frames_total[5m])) < 0.99
         for: 5m
-        labels: { severity: critical }
+        labels: { severity: warning }
         annotations:
           summary: "Under 99% of speech is on time at {{ $labels.site }}. Check its Wi-Fi."
       - alert: QuayvoxHighRepairRate

@@ -15,9 +15,13 @@ fn a_recording_survives_the_loss_of_each_recorders_disk_in_turn() {
     for name in cluster.list_node_names(Role::Recorder) {
         cluster.kill_node(&name);
         let path = cluster.get_path(&format!("nodes/{name}/node.toml"));
-        std::fs::remove_dir_all(NodeConfig::load(&path).unwrap().data_dir).unwrap();
+        let directory = NodeConfig::load(&path).unwrap().data_dir;
+        std::fs::remove_dir_all(&directory).unwrap();
         cluster.restart_node(&name);
         record_tone(&cluster, "crew", &anna);
+        wait_until("the end of the backfill", || {
+            std::fs::read(directory.join("backfill.json")).unwrap() == br#""complete""#
+        });
     }
     let events = fetch_timeline(&cluster, "crew", &interval).events;
     let is_stored =

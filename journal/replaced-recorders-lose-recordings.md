@@ -1,0 +1,22 @@
+# Losing each recorder's disk in turn lost the older recordings
+
+**Found by** reading. A recorder with a new disk started empty and healthy. Older speech then had one copy, and none after the
+second loss, even weeks later.
+
+**Cause.** Nothing copied between recorders.
+
+**Fix.** A new `data_dir` notes when relays first send to it, in `backfill.json`. It then asks the oldest other recorder of the
+same sites for everything earlier, in pages of 30 s, newest first, back to its retention. The partner sends only verified records,
+which the receiver stores and signs like any others. The position is stored after the page, so a crash repeats at most one page;
+readers remove duplicates. Meanwhile, the status has `node_recovering`.
+
+**Rejected.** A warning in `ctl node replace` came first, and misses a disk that simply fails. Copying whole files would need
+their writer's key to stay verifiable through rotations. Copying through a control node would send a month of audio across a line
+between sites. The oldest stored minute cannot serve as the position, because late receipts are filed under their own time.
+
+**Cost.** A new message between recorders; a 0.2.0 partner ignores it until it is upgraded. An enrolled recorder can read the
+others' records without an access record. Recorders that serve different sets of sites do not copy, since that would fill a disk
+with another site's speech.
+
+**Test.** `a_recording_survives_the_loss_of_each_recorders_disk_in_turn`, an expected failure before;
+`a_new_store_copies_each_older_record_once_across_restarts`.

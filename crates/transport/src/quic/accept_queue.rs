@@ -1,6 +1,7 @@
 //! Incoming connections that wait for their handshake, which costs far more than queueing them.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
@@ -12,24 +13,48 @@ const MAX_WAIT: Duration = Duration::from_millis(2600);
 
 /// Last in, first out: under overload, the newest clients are the ones that can still finish.
 #[derive(Default)]
-pub(super) struct AcceptQueue(VecDeque<(LocalTime, Incoming)>);
+pub(super) struct AcceptQueue {
+    /// The entries of hosts that had no other entry at their arrival.
+    first_attempts: VecDeque<(LocalTime, Incoming)>,
+    /// Accepted last and dropped first, so that one host cannot exclude the others.
+    further_attempts: VecDeque<(LocalTime, Incoming)>,
+    entry_counts: HashMap<IpAddr, usize>,
+}
 
 impl AcceptQueue {
     pub fn push(&mut self, now: LocalTime, incoming: Incoming) {
-        self.0.push_back((now, incoming));
+        let count = self.entry_counts.entry(incoming.remote_address().ip()).or_default();
+        *count += 1;
+        let queue = if *count == 1 { &mut self.first_attempts } else { &mut self.further_attempts };
+        queue.push_back((now, incoming));
     }
 
     /// Returns an entry that exceeds `MAX_WAIT` or `MAX_LENGTH`.
     pub fn pop_expired(&mut self, now: LocalTime) -> Option<Incoming> {
-        let is_full = self.0.len() > MAX_LENGTH;
-        Some(self.0.pop_front_if(|(arrival_time, _)| is_full || now - *arrival_time > MAX_WAIT)?.1)
+        let is_full = self.len() > MAX_LENGTH;
+        let queues = [&mut self.further_attempts, &mut self.first_attempts];
+        let (_, incoming) = queues.into_iter().find_map(|queue| {
+            queue.pop_front_if(|(arrival_time, _)| is_full || now - *arrival_time > MAX_WAIT)
+        })?;
+        Some(self.release_entry(incoming))
     }
 
     pub fn pop_newest(&mut self) -> Option<Incoming> {
-        Some(self.0.pop_back()?.1)
+        let (_, incoming) =
+            self.first_attempts.pop_back().or_else(|| self.further_attempts.pop_back())?;
+        Some(self.release_entry(incoming))
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.first_attempts.len() + self.further_attempts.len()
+    }
+
+    fn release_entry(&mut self, incoming: Incoming) -> Incoming {
+        let host = incoming.remote_address().ip();
+        match self.entry_counts.get_mut(&host) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.entry_counts.remove(&host),
+        }
+        incoming
     }
 }

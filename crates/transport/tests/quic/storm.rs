@@ -1,3 +1,4 @@
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
@@ -43,4 +44,46 @@ fn storm_admits_each_valid_certificate_and_no_other() {
     for (index, client) in clients.iter().enumerate() {
         assert_eq!(client.session.is_some(), index % 2 == 0, "{:?}", client.failure);
     }
+}
+
+/// Returns whether a client is answered while twice as many handshakes arrive as the server accepts.
+/// `get_source` returns the address of each of those, by its index.
+fn is_answered_during_flood(get_source: impl Fn(u16) -> SocketAddr) -> bool {
+    let authority = CertificateAuthority::generate().unwrap();
+    let (mut now, mut buffer) = (LocalTime::MIN_START, [0; MAX_DATAGRAM_SIZE]);
+    let mut server = End::new(issue_credentials(&authority, RELAY), 2000, now);
+    let (credentials, client_address) =
+        (issue_credentials(&authority, HEADSET), SocketAddr::from(([192, 0, 2, 1], 1)));
+    (0..400).any(|index| {
+        let mut client = End::new(credentials.clone(), 1, now);
+        let command = TransportCommand::Connect { peer: RELAY, address: server.address };
+        client.transport.handle_command(now, command);
+        let source = if index == 80 { client_address } else { get_source(index) };
+        while let Some(transmit) = client.transport.poll_transmit(now, &mut buffer) {
+            server.transport.handle_datagram(now, source, &mut buffer[..transmit.length]);
+        }
+        if index % 8 == 7 {
+            now += Duration::from_millis(1);
+            server.transport.handle_timeout(now);
+            // The handshake thread runs in real time.
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        std::iter::from_fn(|| server.transport.poll_transmit(now, &mut buffer))
+            .any(|transmit| transmit.destination == client_address)
+    })
+}
+
+#[test]
+fn a_flood_from_one_host_does_not_exclude_another_host() {
+    assert!(is_answered_during_flood(|index| ([198, 51, 100, 1], index + 1).into()));
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_flood_from_many_addresses_does_not_exclude_a_client() {
+    let is_answered = is_answered_during_flood(|index| {
+        let [high, low] = index.to_be_bytes();
+        ([198, 18, high, low], 1).into()
+    });
+    assert!(is_answered, "known issue: the client's handshake is never started");
 }

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context as _, ensure};
-use quayvox_api::types::{EnrolmentTokenRequest, IssuedEnrolmentToken, NodeStatus, RotationStatus};
+use quayvox_api::types::{
+    AuditQuery, EnrolmentTokenRequest, IssuedEnrolmentToken, NodeStatus, RotationStatus,
+};
 use quayvox_api::{ClusterFile, ClusterNode, Request};
 use quayvox_cluster::{NodeAddress, NodeDescription};
 use quayvox_node::files::write_private_file;
@@ -151,8 +153,11 @@ async fn update_node(
     mut node: NodeDescription,
     context: &Context,
 ) -> anyhow::Result<()> {
-    // An empty name clears the old one.
-    node.address.host = node.address.host.or(old.host.as_ref().map(|_| String::new()));
+    // An empty name clears the old one. A retry must repeat that operation, if the first run had it.
+    let query = AuditQuery { key: Some(context.key.clone()), ..AuditQuery::default() };
+    let records = context.get_client().search_audit(&query).await?.records;
+    let had_host = records.first().map_or(old.host.is_some(), |record| record.operation_count > 1);
+    node.address.host = node.address.host.or(had_host.then(String::new));
     let operations = node.to_operations()?.into_iter().map(|operation| match operation {
         Operation::AddNode(added) => Operation::from(UpdateNode {
             node: added.name,

@@ -106,14 +106,14 @@ impl Store {
         self.start_backfill(&evidence);
         self.queue_evidence(evidence);
         let free_bytes = read_available_space(&self.directory).unwrap_or(u64::MAX);
+        // A successor cannot verify any file without this small one, so it may use the reserve.
+        let listed = self.update_predecessors();
         let result = if free_bytes < self.min_free_bytes {
             let message =
                 format!("free space is below recorder.min_free_mb, at {free_bytes} bytes");
             Err(io::Error::new(ErrorKind::StorageFull, message))
         } else {
-            self.write_blocks()
-                .and_then(|()| self.update_predecessors())
-                .and_then(|()| self.store_backfill_progress())
+            self.write_blocks().and(listed).and_then(|()| self.store_backfill_progress())
         };
         let is_recent = |minute: &i64| (time_ms / MINUTE_MS - minute).abs() <= OPEN_MINUTES;
         self.open_segments.retain(|minute, _| is_recent(minute));

@@ -41,7 +41,7 @@ def find_leader(cluster):
             (
                 node
                 for node in cluster.controls
-                if "quayvox_control_leader 1" in node.get_monitoring("/metrics")[1]
+                if "\nquayvox_control_leader 1" in node.get_monitoring("/metrics")[1]
             ),
             None,
         ),

@@ -4,7 +4,6 @@
 
 **Cause.** The operation that clears the name depended on the node's present status, which the first run had changed.
 
-**Fix.** The command looks its key up in the audit log, and repeats what the first run sent. Always clearing the name would be
-refused while a relay runs 0.1.0.
+**Fix.** The command looks its key up in the audit log, and repeats what the first run sent. 
 
 **Test.** `node-update-retry-conflicts` in `testing/processes`.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
-use quayvox_control::{AuditLog, AuditRecord};
+use quayvox_control::{AuditRecord, State};
 use quayvox_routing::{
     EntityKind, NameResolver, Revision, Snapshot, fold_name, fold_reference, qualify_name,
 };
@@ -24,7 +24,7 @@ struct NameChange {
     is_removal: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Alias {
     /// Includes the employee number, if there is one.
     pub name: Arc<str>,
@@ -50,6 +50,7 @@ pub struct EntityHistory {
     pub kind: EntityKind,
     /// Oldest first.
     pub aliases: Vec<Alias>,
+    /// The last removal, which a restore may have undone.
     pub removed_at: Option<Revision>,
 }
 
@@ -63,8 +64,28 @@ impl EntityHistory {
 
     /// Returns `None` if the entity does not exist at `revision`.
     pub fn get_name_at(&self, revision: Revision) -> Option<&str> {
+        self.find_alias(revision).map(|alias| &*alias.name)
+    }
+
+    fn find_alias(&self, revision: Revision) -> Option<&Alias> {
         let alias = self.aliases.iter().rfind(|alias| *alias.revisions.start() <= revision)?;
-        self.removed_at.is_none_or(|removed_at| revision < removed_at).then_some(&*alias.name)
+        (revision < *alias.revisions.end()).then_some(alias)
+    }
+
+    /// Gives the entity, from `revision` on, the name that it had at `backup`.
+    fn restore_alias(&mut self, backup: Revision, revision: Revision) {
+        let [restored, current] =
+            [backup, revision].map(|revision| self.find_alias(revision).cloned());
+        if restored == current {
+            return;
+        }
+        if let Some(alias) = current.and(self.aliases.last_mut()) {
+            alias.revisions = *alias.revisions.start()..=revision;
+        }
+        match restored {
+            Some(alias) => self.aliases.push(Alias::new(alias.plain_name, alias.number, revision)),
+            None => self.removed_at = Some(revision),
+        }
     }
 }
 
@@ -73,8 +94,9 @@ impl EntityHistory {
 pub struct NameChangeCache(Mutex<HashMap<u64, Vec<NameChange>>>);
 
 impl NameChangeCache {
-    /// Returns the history of each entity that `audit` adds, renames or removes.
-    pub fn collect_histories(&self, audit: &AuditLog) -> Vec<EntityHistory> {
+    /// Returns the history of each entity that the audit log adds, renames or removes.
+    pub fn collect_histories(&self, state: &State) -> Vec<EntityHistory> {
+        let audit = &state.audit;
         let mut cache = self.0.lock().expect("no panic while locked");
         let mut previous = std::mem::take(&mut *cache);
         for segment in audit.get_segments() {
@@ -89,7 +111,25 @@ impl NameChangeCache {
         let mut histories = Vec::<EntityHistory>::new();
         // The indexes of the existing entities that have each name, qualified or plain.
         let mut existing = HashMap::<(EntityKind, String), Vec<usize>>::new();
-        for change in sealed.chain(&recent) {
+        let list_keys = |kind, alias: &Alias| {
+            [&alias.name, &alias.plain_name].map(|name| (kind, fold_reference(name)))
+        };
+        let mut restores = state.iter_restores().map(|(revision, _)| revision).peekable();
+        for change in sealed.chain(&recent).map(Some).chain([None]) {
+            while let Some(revision) =
+                restores.next_if(|restore| change.is_none_or(|change| *restore < change.revision))
+            {
+                let Some(backup) = state.find_backup_revision(revision) else { continue };
+                existing.clear();
+                for (index, history) in histories.iter_mut().enumerate() {
+                    history.restore_alias(backup, revision);
+                    let alias = history.find_alias(revision).into_iter();
+                    for key in alias.flat_map(|alias| list_keys(history.kind, alias)) {
+                        existing.entry(key).or_default().push(index);
+                    }
+                }
+            }
+            let Some(change) = change else { break };
             let NameChange { revision, kind, .. } = *change;
             let known = change
                 .old_name
@@ -99,16 +139,13 @@ impl NameChangeCache {
                 histories.push(EntityHistory::new(kind, change.old_name.clone()));
                 histories.len() - 1
             });
-            let list_keys = |alias: &Alias| {
-                [&alias.name, &alias.plain_name].map(|name| (kind, fold_reference(name)))
-            };
             let history = &mut histories[index];
             let (mut name, mut number) = (change.new_name.clone(), change.new_number.clone());
             if let Some(alias) = history.aliases.last_mut() {
                 alias.revisions = *alias.revisions.start()..=revision;
                 name.get_or_insert(alias.plain_name.clone());
                 number = number.or(alias.number.clone());
-                for key in list_keys(alias) {
+                for key in list_keys(kind, alias) {
                     existing.entry(key).or_default().retain(|other| *other != index);
                 }
             }
@@ -117,7 +154,7 @@ impl NameChangeCache {
                 continue;
             };
             let alias = Alias::new(name, number, revision);
-            list_keys(&alias)
+            list_keys(kind, &alias)
                 .into_iter()
                 .for_each(|key| existing.entry(key).or_default().push(index));
             history.aliases.push(alias);

@@ -45,9 +45,10 @@ impl PairEvidence {
         let fetch_window = async |snapshot: &Snapshot| {
             let window =
                 block_in_place(|| RouteWindow::from_audit_log(state, snapshot, ids, time_ms));
-            let answers = recorders
+            let mut answers = recorders
                 .collect_answers(topology, window.build_query(state, ids), QUERY_TIMEOUT)
                 .await?;
+            super::route_history::drop_foreign_records(state, time_ms, &mut answers);
             HttpResult::Ok((window, answers))
         };
         let (mut window, mut answers) = fetch_window(logged).await?;

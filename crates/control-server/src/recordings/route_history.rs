@@ -13,6 +13,7 @@ use quayvox_routing::{
     UserId,
 };
 
+use super::Answers;
 use crate::state::NodeState;
 
 /// A relay that is in contact states a revision within this time after its request.
@@ -75,14 +76,36 @@ pub fn has_undated_end(state: &NodeState, revision: Revision) -> bool {
     next.map_or(state.snapshot.revision != revision, |next| !next.follows_revision(revision))
 }
 
-/// Maps the lineage of each restore to the oldest lineage whose channel ids it keeps.
+/// Maps the lineage of each restore or forced recovery to the oldest one whose ids it keeps.
 fn collect_lineage_origins(state: &NodeState) -> BTreeMap<Lineage, Lineage> {
     let mut origins = BTreeMap::new();
-    for (revision, _) in state.iter_restores() {
-        let replaced = state.snapshot.recovery.replaced_revisions[&revision].lineage;
+    for (revision, replaced) in &state.snapshot.recovery.replaced_revisions {
+        let replaced = replaced.lineage;
         origins.insert(revision.lineage, origins.get(&replaced).copied().unwrap_or(replaced));
     }
     origins
+}
+
+/// Drops the records from before the restore of another cluster's backup, in whose audit log their
+/// ids denote other channels and users.
+pub fn drop_foreign_records(state: &NodeState, from_ms: i64, answers: &mut Answers) {
+    let restores = state.iter_restores().filter(|restore| state.is_foreign_restore(restore.0));
+    let Some((revision, time_ms)) = restores.last() else { return };
+    let evidence = &mut answers.evidence;
+    evidence.runs.retain(|run| run.span.time_ms >= time_ms);
+    evidence.receipts.retain(|receipt| receipt.span.time_ms >= time_ms);
+    evidence.alarms.retain(|alarm| alarm.time_ms >= time_ms);
+    evidence.coverage.retain(|coverage| coverage.until_ms > time_ms);
+    for coverage in &mut evidence.coverage {
+        coverage.from_ms = coverage.from_ms.max(time_ms);
+    }
+    answers.warnings.extend((from_ms < time_ms).then(|| {
+        format!(
+            "Version {} restored another cluster's backup. Earlier recordings can be read only after \
+             a backup of this cluster is restored.",
+            revision.version
+        )
+    }));
 }
 
 /// An interval in which the channel, its patch and the topology did not change.
@@ -216,7 +239,7 @@ impl RouteHistory {
     /// Finds the intervals in which a relay recorded or patched the channel otherwise than `epochs` say.
     pub fn update_relay_epochs(&mut self, state: &NodeState, coverage: &[Coverage]) {
         self.relay_epochs.clear();
-        let Some(last_id) = self.iter_channels().last().map(|channel| channel.id) else { return };
+        let Some(last) = self.iter_channels().last().cloned() else { return };
         let get_settings = |snapshot: &Snapshot, id| {
             let channel = snapshot.channels.get(&id)?;
             Some((snapshot.revision.lineage, channel.recorded, channel.patches.clone()))
@@ -248,10 +271,16 @@ impl RouteHistory {
                     continue;
                 };
                 for logged in later {
-                    let id = logged.channel.as_ref().map_or(last_id, |channel| channel.id);
+                    let followed = logged.channel.as_ref().unwrap_or(&last);
+                    // A channel that is removed and added again has a new id.
+                    let channel = snapshot
+                        .channels
+                        .get(&followed.id)
+                        .or(snapshot.find_channel(&followed.name));
                     if let Some(interval) = intersect_intervals(&logged.interval, &applied)
-                        && let Some(channel) = snapshot.channels.get(&id).cloned()
-                        && get_settings(snapshot, id) != get_settings(&logged.snapshot, id)
+                        && let Some(channel) = channel.cloned()
+                        && get_settings(snapshot, channel.id)
+                            != get_settings(&logged.snapshot, channel.id)
                     {
                         let epoch = Epoch {
                             interval,

@@ -140,7 +140,7 @@ fn iter_matching_changes(
 ) -> impl Iterator<Item = AuditRecord> {
     let has_text = build_text_filter(query.search.as_deref());
     let filter = query.search.as_deref().map(|text| {
-        AuditFilter::from_search(text, &caller.server.name_changes.collect_histories(&state.audit))
+        AuditFilter::from_search(text, &caller.server.name_changes.collect_histories(state))
     });
     let last_earlier = query.since.and_then(|since| find_last_change_before(state, since));
     let may_be_later = move |revision| Some(revision) > last_earlier;

@@ -62,7 +62,7 @@ fn build_explanation(
     query: &ExplainQuery,
 ) -> HttpResult<(Explanation, [Option<UserId>; 2])> {
     let version = snapshot.revision.version;
-    let histories = server.name_changes.collect_histories(&state.audit);
+    let histories = server.name_changes.collect_histories(state);
     let find_history = |name: &str| {
         find_user_history(&histories, snapshot, name)
             .ok_or_else(|| super::directory::reject_user_name(snapshot, name))

@@ -17,7 +17,7 @@ use super::prelude::*;
 use super::to_timestamp;
 use crate::recordings::archive::{write_archive, write_mix};
 use crate::recordings::narrator::{collect_incomplete_sites, parse_utc_offset};
-use crate::recordings::route_history::RouteHistory;
+use crate::recordings::route_history::{RouteHistory, drop_foreign_records};
 use crate::recordings::timeline::{Incident, build_query};
 
 const MAX_DURATION_HOURS: i64 = 2;
@@ -145,8 +145,9 @@ async fn fetch_incident(
     let fetch_answers = async |history: &mut RouteHistory| {
         let mut selection = build_query(history, &interval);
         selection.includes_payloads = includes_audio;
-        let answers =
+        let mut answers =
             caller.server.recorders.collect_answers(topology, selection, QUERY_TIMEOUT).await?;
+        drop_foreign_records(&state, interval.start, &mut answers);
         block_in_place(|| history.update_relay_epochs(&state, &answers.evidence.coverage));
         HttpResult::Ok(answers)
     };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayvox_routing::{HeadsetId, Operation, Snapshot, User, UserId};
+use quayvox_routing::{HeadsetId, Operation, Revision, Snapshot, User, UserId};
 
 use crate::State;
 
@@ -28,11 +28,29 @@ impl State {
             (Some(base), _) => base.hash == hash,
             (_, Some(record)) if record.get_revision() == revision => *record.hash == hash.0,
             _ => {
-                revision.lineage == self.snapshot.revision.lineage
-                    && revision <= self.snapshot.revision
+                let replaced = &self.snapshot.recovery.replaced_revisions;
+                let mut lineage_ends = replaced.values().chain([&self.snapshot.revision]);
+                lineage_ends.any(|end| revision.lineage == end.lineage && revision <= *end)
+                    && !replaced
+                        .keys()
+                        .any(|first| *first > revision && self.is_foreign_restore(*first))
                     && self.shares_credential(backup)
             }
         }
+    }
+
+    /// Returns whether `revision` is the restore of another cluster's backup.
+    pub fn is_foreign_restore(&self, revision: Revision) -> bool {
+        let record = self.find_restore_record(revision);
+        record.is_some_and(|record| record.summary.contains(Self::FOREIGN_BACKUP_MARK))
+    }
+
+    /// Returns the revision of the backup whose restore made `revision`.
+    pub fn find_backup_revision(&self, revision: Revision) -> Option<Revision> {
+        let words = self.find_restore_record(revision)?.summary.split(' ');
+        let mut numbers = words.filter_map(|word| word.parse::<u64>().ok());
+        let (version, lineage) = (numbers.next()?, numbers.next()?);
+        Some(Revision::new(lineage.try_into().ok()?, version))
     }
 
     /// Returns the last record of each user of `ancestor` who has been removed since. It omits a

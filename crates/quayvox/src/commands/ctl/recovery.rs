@@ -110,7 +110,6 @@ async fn recover_cluster(client: &Client, context: &Context) -> anyhow::Result<(
             statuses.iter().map(|recovery| format_status(&recovery.status)).collect();
         texts.join("\n\n")
     })?;
-    let is_any_ready = |statuses: &[RecoveryStatus]| statuses.iter().any(|status| !status.blocked);
     if is_any_ready(&statuses) {
         eprintln!("The cluster accepts changes, so there is nothing to force.");
         return Ok(());
@@ -144,18 +143,26 @@ async fn recover_cluster(client: &Client, context: &Context) -> anyhow::Result<(
     Ok(())
 }
 
+fn is_any_ready(statuses: &[RecoveryStatus]) -> bool {
+    statuses.iter().any(|status| !status.blocked)
+}
+
 /// Returns the answers of the reachable nodes, of which there is at least one.
 async fn collect_statuses(
     client: &Client,
     request: Request,
 ) -> anyhow::Result<Vec<RecoveryStatus>> {
-    let mut statuses = Vec::new();
+    let (mut statuses, mut rejection) = (Vec::new(), None);
     for result in client.broadcast_request(&request).await {
         match result {
             Ok(body) => statuses.push(serde_json::from_slice(&body)?),
-            Err(error @ RequestError::Invalid(_)) => return Err(error.into()),
+            Err(error @ RequestError::Invalid(_)) => rejection = Some(error),
             Err(_) => {}
         }
+    }
+    // A node that the recovery excluded has discarded its tokens.
+    if let Some(error) = rejection.filter(|_| !is_any_ready(&statuses)) {
+        return Err(error.into());
     }
     ensure!(!statuses.is_empty(), RequestError::Refused("no control node is reachable".into()));
     Ok(statuses)

@@ -110,6 +110,9 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         api_host = address.ip();
         // `listen` names the new address of a host that has moved while the node was down.
         let moved = config.listen.filter(|_| !is_local_address(&address));
+        if let Some(moved) = moved.filter(|_| api_address == listed) {
+            api_address.set_port(moved.port());
+        }
         api_address.set_ip(moved.unwrap_or(address).ip());
     }
     let socket =

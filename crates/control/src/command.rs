@@ -45,7 +45,7 @@ pub struct Request {
     pub availability: Option<Availability>,
     #[prost(
         oneof = "Command",
-        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82"
+        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83"
     )]
     pub command: Option<Command>,
 }
@@ -162,6 +162,9 @@ pub enum Command {
     /// Applies [`crate::State::derive_voice_endings`].
     #[prost(message, tag = 82)]
     EndVoices(()),
+    /// Suspends the pending scheduled change with this id, after an adoption. From rules version 3.
+    #[prost(string, tag = 83)]
+    SuspendScheduled(String),
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -26,7 +26,7 @@ use crate::poll::Confirmation;
 use crate::relays::Relays;
 use crate::store::Store;
 use crate::wire::{Fence, LogCommand, LogPosition, RelayContact};
-use crate::{AlertRecord, AlertRecords, Command, Request, summarize_loss};
+use crate::{AlertRecord, AlertRecords, Command, Request, State, summarize_loss};
 
 /// How long the leader waits for the remaining relays at a first start, or in a forced recovery.
 const REPORT_GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -76,8 +76,8 @@ pub(super) struct CheckedUpdate {
     /// Of the state that the update was checked against.
     position: LogPosition,
     result: Result<(Update, Arc<Topology>), VerifyUpdateError>,
-    /// What an adoption of the update cannot recover.
-    loss: Option<String>,
+    /// See [`build_repairs`].
+    repairs: Vec<Command>,
 }
 
 impl Verification {
@@ -404,12 +404,9 @@ impl Verification {
         let state = store.state.clone();
         jobs.start_job(move || {
             let result = verify_update();
-            let loss = result.as_ref().ok().and_then(|(update, _)| {
-                let mut adopted = state.clone();
-                adopted.adopt_update(update);
-                adopted.describe_losses(&state)
-            });
-            JobOutput::Checked(CheckedUpdate { relay, reported, position, result, loss }.into())
+            let repairs =
+                result.as_ref().map_or(Vec::new(), |(update, _)| build_repairs(&state, update));
+            JobOutput::Checked(CheckedUpdate { relay, reported, position, result, repairs }.into())
         });
     }
 
@@ -420,7 +417,7 @@ impl Verification {
     }
 
     pub fn adopt_update(&mut self, checked: CheckedUpdate, consensus: &mut Consensus) {
-        let CheckedUpdate { relay, reported, position, result, loss } = checked;
+        let CheckedUpdate { relay, reported, position, result, repairs } = checked;
         self.is_checking_update = false;
         match result {
             // The next fetch starts from the newer state.
@@ -442,11 +439,11 @@ impl Verification {
                         .extend(unpolled.into_iter().map(|node| (node.id, node.clone())));
                 }
                 tracing::warn!(%relay, "a relay is ahead of every control disk; committing its routes");
-                let loss = loss.map(|loss| {
-                    build_entry(store, "loss", Command::LogAdministration(summarize_loss(&loss)))
+                let repairs = (repairs.into_iter().enumerate()).map(|(index, command)| {
+                    build_entry(store, &format!("repair-{index}"), command)
                 });
                 consensus.propose_commands(
-                    [LogCommand::Adopt(update)].into_iter().chain(loss).collect(),
+                    [LogCommand::Adopt(update)].into_iter().chain(repairs).collect(),
                 );
             }
             Err(error) => {
@@ -455,6 +452,19 @@ impl Verification {
             }
         }
     }
+}
+
+/// Returns the commands that follow an adoption of `update`, for what that does not recover.
+fn build_repairs(state: &State, update: &Update) -> Vec<Command> {
+    let mut adopted = state.clone();
+    adopted.adopt_update(update);
+    let loss = adopted
+        .describe_losses(state)
+        .map(|loss| Command::LogAdministration(summarize_loss(&loss)));
+    let mut ids = state.collect_lost_suspensions(update);
+    // An older control node does not know the command.
+    ids.retain(|id| state.rules_version >= 3 && adopted.schedules.records.contains_key(id));
+    ids.into_iter().map(Command::SuspendScheduled).chain(loss).collect()
 }
 
 /// Omits each relay that has not enrolled. An enrolment takes a version, so the other relays show

@@ -196,6 +196,7 @@ impl State {
             }
             Command::DismissScheduled(id) => schedules.dismiss_schedule(request, id)?,
             Command::KeepScheduled(id) => schedules.keep_schedule(request, id, principals)?,
+            Command::SuspendScheduled(id) => schedules.suspend_schedule(id)?,
             Command::LogAdministration(summary) => summary.clone(),
         };
         if request.has_version_3_rules() {

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use prost::Message;
 use quayvox_protocol::access::WireRevision;
+use quayvox_protocol::distribution::Update;
 use quayvox_routing::{RecoveryUpdate, Snapshot, UserId, fold_name};
 
 use super::digests::{digest_bytes, digest_request};
@@ -231,6 +232,39 @@ impl State {
         if end.is_some_and(|(revision, _)| revision == base.revision) {
             self.sessions.cutoffs = cutoffs;
         }
+    }
+
+    /// Returns the ids of the pending schedules whose authors may have lacked the rights at a version
+    /// of `update`. A snapshot shows only that an author's account was edited.
+    pub(crate) fn collect_lost_suspensions(&self, update: &Update) -> BTreeSet<String> {
+        let iter_pending =
+            || self.schedules.iter_due(i64::MAX).filter(|schedule| !schedule.has_lost_rights);
+        if let Some(snapshot) =
+            update.snapshot.as_ref().and_then(|bytes| Snapshot::decode(bytes).ok())
+        {
+            let edited = decode_list(&snapshot).edited_rights;
+            let is_edited = |account: &Arc<Account>| {
+                edited
+                    .get(&digest_account_name(&account.name))
+                    .is_some_and(|rights| rights.version != account.version)
+            };
+            let schedules = iter_pending()
+                .filter(|schedule| self.find_account(&schedule.actor).is_some_and(is_edited));
+            return schedules.map(|schedule| schedule.id.clone()).collect();
+        }
+        let (mut routes, mut ids) = (self.snapshot.clone(), BTreeSet::new());
+        for delta in &update.deltas {
+            let Ok(applied) = routes.apply_delta(delta) else { continue };
+            let previous = std::mem::replace(&mut routes, applied.snapshot);
+            if routes.recovery.credential_list != previous.recovery.credential_list {
+                let mut principals = self.principals.clone();
+                adopt_rights(&mut principals, &decode_list(&routes).edited_rights);
+                let schedules =
+                    iter_pending().filter(|schedule| schedule.is_suspended(&principals));
+                ids.extend(schedules.map(|schedule| schedule.id.clone()));
+            }
+        }
+        ids
     }
 
     /// Returns whether a recent version ended the session `id`.

@@ -152,6 +152,13 @@ impl Schedules {
         Ok(summary)
     }
 
+    pub(super) fn suspend_schedule(&mut self, id: &str) -> Result<String, Rejection> {
+        self.find_pending(id).ok_or_else(|| reject_as_missing("pending scheduled change", id))?;
+        let schedule = Arc::make_mut(&mut self.records[id]);
+        schedule.has_lost_rights = true;
+        Ok(format!("suspend scheduled change {:?}", schedule.description))
+    }
+
     pub(super) fn suspend_unauthorized(&mut self, principals: &Principals) {
         for (id, schedule) in self.records.clone() {
             if schedule.is_suspended(principals) {

@@ -7,7 +7,7 @@
 **Fix.** The administration log marks such a restore. Timelines, exports and `explain` drop the records from before it, so that
 time is a hole, with a warning.
 
-**Cost.** Those recordings can be read again only after a backup of this cluster is restored. A restore that 0.2.0 applied has no
-mark.
+**Cost.** Those recordings can be read again only after a backup of this cluster is restored. A restore that 0.2.0 applied has no mark.
+The case with `--require-speech` is an expected failure: a state holds one audit log, and that needs two.
 
 **Test.** `evidence/foreign-restore-exports-other-channel` in `testing/processes`.

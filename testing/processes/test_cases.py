@@ -15,7 +15,8 @@ import pytest
 DIRECTORY = Path(__file__).resolve().parent
 BUILD_DIRECTORY = DIRECTORY.parents[1] / "target/debug"
 TIMEOUT_S = 600
-KNOWN_ISSUES = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())["cases"]
+SETTINGS = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())
+KNOWN_ISSUES, VARIANTS = SETTINGS["cases"], SETTINGS["variants"]
 CASE_NAMES = [f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("cases/*/*-*.py")]
 
 
@@ -31,7 +32,7 @@ def build_parameter(name):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the cases need root for mounts and firewall rules")
 @pytest.mark.parametrize(
-    "name", [build_parameter(name) for name in sorted({*CASE_NAMES, *KNOWN_ISSUES})]
+    "name", [build_parameter(name) for name in sorted({*CASE_NAMES, *KNOWN_ISSUES, *VARIANTS})]
 )
 def test_case(name):
     script_name, *options = name.split()

@@ -1,9 +1,10 @@
 """After the restore of another cluster's backup, an export must not return the speech of a
 different channel.
 
---control restores this cluster's own backup."""
+--control restores this cluster's own backup. --require-speech accepts no marked hole."""
 
 import shutil
+import sys
 import time
 
 from recording_cluster import find_tone_intervals, run_scenario
@@ -28,15 +29,18 @@ def export_after_restore(cluster, is_control):
     pressed_at = anna.talk(2)
     time.sleep(3)
     cluster.print_ctl("restore", "own.backup" if is_control else "other.backup", "--confirm")
-    tones = {}
-    for name in ("Crane 4", "Crane 5"):
-        cluster.print_timeline(name, pressed_at - 1, pressed_at + 3)
-        tones[name] = find_tone_intervals(
-            cluster.export_recording(name, pressed_at - 1, pressed_at + 3)[1], 700
-        )
-    return (
-        tones["Crane 5"] or not tones["Crane 4"]
-    ) and f"Anna spoke only in Crane 4, but the exports have her tone at {tones}"
+
+    def export_burst(name):
+        report, path = cluster.export_recording(name, pressed_at - 1, pressed_at + 3)
+        return find_tone_intervals(path, 700), report["holes"]
+
+    if export_burst("Crane 5")[0]:
+        return "Anna spoke only in Crane 4, but the export of Crane 5 has her tone"
+    tones, holes = export_burst("Crane 4")
+    if not tones and (not holes or "--require-speech" in sys.argv):
+        return f"the export of Crane 4 lacks Anna's burst, with the holes {holes}"
+    cluster.print_ctl("restore", "own.backup", "--confirm")
+    return not export_burst("Crane 4")[0] and "this cluster's backup does not bring the burst back"
 
 
 run_scenario(export_after_restore)

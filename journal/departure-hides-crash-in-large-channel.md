@@ -7,7 +7,6 @@
   within 500 ms of the departure. An orderly exit closes its connections at once, whereas a failure needs the presence timeout of 1.2 s.
 - **Failed attempts:** None.
 - **Cost:** One optional field. If such a user's last headset powers off, and its close is lost or late, the crew gets a false alarm.
-- **Limit:** A headset that fails while its user's other one still runs raises no alarm above 32 headsets. The later power-off of that
-  other one counts as planned.
+- **Replaced by:** [presence for each headset](second-headset-hides-failure-in-large-channel.md), which has no such cost.
 - **Test:** `crates/headset/tests/engine/supervision.rs`:
   `a_power_off_over_the_headset_limit_does_not_hide_the_failure_of_the_users_other_headset`.

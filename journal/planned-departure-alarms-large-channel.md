@@ -13,8 +13,4 @@
   `a_planned_departure_over_the_headset_limit_sounds_the_alarm_only_if_it_cuts_a_burst`,
   `removing_a_lost_member_over_the_headset_limit_ends_the_alarm`.
 
-## Still open: only speech stops, above 32 headsets
-
-One attempt was reverted. Only talkers sent records, relays passed those to each listener unasked, and a listener who missed the speech
-answered with a withdrawal. On a link that drops datagrams over 100 bytes, the talker still got no alarm, even with the talker's record
-unpadded and in a new datagram. The probable cause is that the withdrawal shares a padded datagram with the ping, and is dropped too.
+Speech that stops above the limit has [its own entry](cut-burst-unalarmed-in-large-channel.md).

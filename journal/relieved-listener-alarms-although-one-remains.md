@@ -6,6 +6,7 @@
 - **Fix:** `Reachability::hearing_faulty_members` names those whose earpiece works, and they count too.
 - **Failed attempts:** None.
 - **Cost:** One optional field.
-- **Limit:** A browser still does not count as the remaining listener.
+- **Browsers:** At first none counted. One that has selected the channel now does. Any other is not supervised, so nobody would be warned
+  if it failed. See `crates/headset/src/safety/supervision/browser_tests.rs`.
 - **Test:** `crates/headset/tests/engine/supervision.rs`:
   `a_remaining_listener_prevents_the_alarm_of_a_removed_one_unless_its_earpiece_is_lost`.

@@ -209,6 +209,7 @@ pub(crate) enum SpeechClass {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct SessionState {
     pub is_reachable: bool,
+    pub has_received_datagram: bool,
     pub is_primary: bool,
     pub applied: Option<Revision>,
     pub talk_channel: Option<ChannelId>,

@@ -132,7 +132,7 @@ impl Headset {
         self.presence.iter_reports().for_each(|report| self.supervision.apply_report(now, report));
         self.supervision.resolve_cut_bursts(self.presence.iter_received_reports());
         dropped.retain(|member| self.supervision.is_expected(*member));
-        for (channel, user) in dropped {
+        for (channel, user, _) in dropped {
             self.outputs.emit_event(Event::MemberDropped { channel, user });
             self.outputs.receipts.record_alarm(now, Cue::MemberDropped, true, Some(user));
             self.alarms.raise_alarm(now, Cue::MemberDropped, &mut self.outputs);
@@ -188,6 +188,9 @@ impl Headset {
     }
 
     pub(crate) fn iter_lost_members(&self) -> impl Iterator<Item = (ChannelId, UserId)> {
-        self.supervision.iter_lost_members().chain(self.presence.dropped_members.iter().copied())
+        let dropped = self.presence.dropped_members.iter();
+        self.supervision
+            .iter_lost_members()
+            .chain(dropped.map(|&(channel, user, _)| (channel, user)))
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quayvox_protocol::access::Reachability;
+use quayvox_protocol::access::{MemberHeadset, Reachability};
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{ChannelId, UserId, View};
 
@@ -13,6 +13,9 @@ use crate::connection::Connections;
 /// Beyond this count, the names of users who are in none of the channels are discarded.
 const MAX_UNUSED_NAME_COUNT: usize = 1024;
 
+/// A user who is unreachable or has a device fault, or, with a device tag, one of the user's headsets.
+pub(crate) type DroppedMember = (ChannelId, UserId, Option<u8>);
+
 #[derive(Default)]
 pub(crate) struct Presence {
     /// The standby's reports are kept for a failover.
@@ -21,7 +24,7 @@ pub(crate) struct Presence {
     current: BTreeMap<ChannelId, Reachability>,
     /// Unacknowledged members who are unreachable or have a device fault, in the safety-critical
     /// channels that are too large for supervision.
-    pub dropped_members: BTreeSet<(ChannelId, UserId)>,
+    pub dropped_members: BTreeSet<DroppedMember>,
     /// A view names only speakers.
     pub names: BTreeMap<UserId, Arc<str>>,
 }
@@ -76,7 +79,7 @@ impl Presence {
         view: &View,
         connections: &Connections,
         is_supervised: impl Fn(ChannelId) -> bool,
-    ) -> Vec<(ChannelId, UserId)> {
+    ) -> Vec<DroppedMember> {
         self.reports.retain(|(connection, _), _| connections.is_open(*connection));
         let channels = view.channels.iter().chain(&view.call);
         self.current.retain(|id, _| channels.clone().any(|channel| channel.id == *id));
@@ -87,25 +90,37 @@ impl Presence {
             let Some(report) = report.filter(|report| !report.is_final) else { continue };
             let previous = self.current.insert(channel.id, report.clone()).unwrap_or_default();
             if channel.safety_critical && !is_supervised(channel.id) {
-                let users =
-                    iter_dropped_members(&previous, report).filter(|user| *user != view.user.id);
-                dropped.extend(users.map(|user| (channel.id, user)));
+                let members = iter_dropped_members(&previous, report);
+                let others = members.filter(|(user, _)| *user != view.user.id);
+                dropped.extend(others.map(|(user, device_tag)| (channel.id, user, device_tag)));
             }
         }
         dropped.retain(|member| self.dropped_members.insert(*member));
-        self.dropped_members.retain(|(channel, user)| {
-            self.current.get(channel).is_some_and(|report| !report.online_members.contains(&user.0))
+        self.dropped_members.retain(|(channel, UserId(user), device_tag)| {
+            self.current.get(channel).is_some_and(|report| match device_tag.map(u32::from) {
+                Some(device_tag) if report.multi_headset_members.contains(user) => {
+                    report.offline_headsets.contains(&MemberHeadset { user: *user, device_tag })
+                }
+                _ => !report.online_members.contains(user),
+            })
         });
         dropped
     }
 }
 
-/// Yields the members who went offline since `previous`, then those with a new device fault.
+/// Yields the members who went offline since `previous`, then those with a new device fault. For a
+/// user with several headsets, it yields each such headset instead, if the relays name them.
 fn iter_dropped_members<'a>(
     previous: &'a Reachability,
     current: &'a Reachability,
-) -> impl Iterator<Item = UserId> {
+) -> impl Iterator<Item = (UserId, Option<u8>)> {
     let offline = previous.online_members.iter().filter(|id| !current.online_members.contains(id));
     let faulty = current.faulty_members.iter().filter(|id| !previous.faulty_members.contains(id));
-    offline.chain(faulty).copied().map(UserId)
+    let has_no_named_headset =
+        |id: &&u32| previous.online_headsets.iter().all(|headset| headset.user != **id);
+    let users = offline.chain(faulty).filter(has_no_named_headset).map(|id| (UserId(*id), None));
+    let headsets = (previous.online_headsets.iter())
+        .filter(|headset| current.offline_headsets.contains(headset))
+        .map(|headset| (UserId(headset.user), Some(headset.device_tag as u8)));
+    users.chain(headsets)
 }

@@ -1,5 +1,7 @@
 //! Speech or an alarm: a signaller and a driver in the safety-critical channel `crane`.
 
+use std::time::Duration;
+
 use quayvox_control::{Command, Request, Restore};
 use quayvox_headset::{Cue, DeviceFaults};
 use quayvox_routing::operation::{AddChannel, AddPatch, RevokeHeadset, UpdateChannel};
@@ -170,7 +172,7 @@ fn speech_that_is_not_played_warns_both_ends_while_records_pass() {
     for offset_ms in (0..330).step_by(30) {
         let mut testbed = start_lift(2, offset_ms);
         // Each frame expires before it could leave this earpiece.
-        testbed.clients[DRIVER].engine.set_device_delay(std::time::Duration::from_millis(400));
+        testbed.clients[DRIVER].engine.set_device_delay(Duration::from_millis(400));
         testbed.press_talk(SIGNALLER);
         testbed.advance_millis(2000);
         assert_eq!(testbed.clients[DRIVER].iter_played().count(), 0);
@@ -615,4 +617,110 @@ fn a_return_to_a_channel_does_not_adopt_the_report_of_the_earlier_membership() {
     testbed.clear_events();
     testbed.apply_change([Operation::join_channel("user-0", "crew", false)]);
     assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::MembersUnreachable), []);
+}
+
+#[test]
+fn a_link_that_drops_only_large_datagrams_warns_both_ends_over_the_headset_limit() {
+    for (client_count, max_datagram_size) in [(33, 100), (35, 120)] {
+        let mut testbed = start_burst(client_count, 0);
+        testbed.clients[DRIVER].max_datagram_size = max_datagram_size;
+        testbed.advance_millis(1500);
+        for _ in 0..10 {
+            testbed.advance_millis(500);
+            assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
+            assert!(testbed.get_alarms(DRIVER).contains(&Cue::LinkLost));
+        }
+    }
+}
+
+#[test]
+fn speech_that_is_not_played_over_the_headset_limit_warns_only_its_two_ends() {
+    for offset_ms in (0..660).step_by(220) {
+        let mut testbed = start_burst(35, 0);
+        testbed.finish_burst(0);
+        testbed.advance_millis(6000 + offset_ms);
+        testbed.clients[DRIVER].engine.set_device_delay(Duration::from_millis(400));
+        testbed.press_talk(SIGNALLER);
+        testbed.advance_millis(2000);
+        assert_both_warned(&testbed);
+        testbed.clients[DRIVER].engine.set_device_delay(Duration::from_millis(5));
+        testbed.finish_burst(6000);
+        testbed.advance_millis(3000);
+        assert!((0..35).all(|index| testbed.get_alarms(index).is_empty()));
+        assert!((THIRD..35).all(|index| count_member_cues(&testbed, index) == [0, 0]));
+    }
+}
+
+#[test]
+fn a_restart_or_restore_that_cuts_a_burst_over_the_headset_limit_sounds_the_alarm() {
+    for is_restore in [false, true] {
+        let mut testbed = start_burst(35, 0);
+        if is_restore {
+            let restore = take_backup(&testbed);
+            let (channel, name) = ("crane".into(), Some("berth".into()));
+            testbed.finish_burst(0);
+            testbed.apply_change([UpdateChannel { channel, name, ..Default::default() }.into()]);
+            testbed.press_talk(SIGNALLER);
+            testbed.advance_millis(1000);
+            testbed.control.submit(testbed.now, restore);
+        } else {
+            testbed.restart_client(SIGNALLER);
+        }
+        for _ in 0..3 {
+            testbed.advance_millis(2000);
+            for index in DRIVER..35 {
+                assert_eq!(list_lost_members(&testbed, index), ["user-0"], "{is_restore} {index}");
+            }
+        }
+        testbed.clients[SIGNALLER].engine.release_talk(testbed.now);
+        testbed.send_burst(1000);
+        assert!((0..35).all(|index| testbed.get_alarms(index).is_empty()));
+    }
+}
+
+#[test]
+fn released_bursts_over_the_headset_limit_sound_no_alarm() {
+    let mut testbed = start_burst(35, 0);
+    for index in 0..12 {
+        // This listener misses the last frames.
+        testbed.clients[DRIVER].downlink = LinkState::Down;
+        testbed.finish_burst(50);
+        testbed.clients[DRIVER].downlink = LinkState::Up;
+        testbed.advance_millis(index * 550);
+        testbed.press_talk(SIGNALLER);
+        testbed.advance_millis(1500 - index * 120);
+    }
+    assert!((0..35).all(|index| count_member_cues(&testbed, index) == [0, 0]));
+}
+
+#[test]
+fn a_second_headset_does_not_stand_in_for_the_first_over_the_headset_limit() {
+    for (client_count, index, name) in
+        [(35, DRIVER, "user-1"), (32, DRIVER, "user-1"), (35, SIGNALLER, "user-0")]
+    {
+        let mut testbed = start_burst(client_count, 0);
+        testbed.add_second_headset(index);
+        testbed.set_link_state(index, LinkState::Down);
+        testbed.advance_millis(2000);
+        assert_eq!(list_lost_members(&testbed, THIRD), [name]);
+        power_off(&mut testbed, client_count);
+        testbed.advance_millis(5000);
+        assert_eq!(list_lost_members(&testbed, THIRD), [name]);
+        testbed.set_link_state(index, LinkState::Up);
+        testbed.advance_millis(4000);
+        assert_eq!(testbed.get_alarms(THIRD), []);
+    }
+}
+
+#[test]
+fn a_user_who_powers_both_headsets_off_over_the_limit_causes_no_alarm() {
+    for delay_ms in [0, 5000] {
+        let mut testbed = start_burst(35, 0);
+        testbed.add_second_headset(DRIVER);
+        power_off(&mut testbed, 35);
+        testbed.advance_millis(delay_ms);
+        power_off(&mut testbed, DRIVER);
+        testbed.advance_millis(6000);
+        assert_eq!(count_member_cues(&testbed, SIGNALLER), [0, 1]);
+    }
 }

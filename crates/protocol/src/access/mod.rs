@@ -25,7 +25,8 @@ pub use headset::{
     SoftwareVersion, format_bssid,
 };
 pub use relay::{
-    Attached, Reachability, RefusalReason, Refused, RelayMessage, choose_pooled_headset_id,
+    Attached, MemberHeadset, Reachability, RefusalReason, Refused, RelayMessage,
+    choose_pooled_headset_id, get_device_tag,
 };
 pub use request::*;
 pub use service::{decode_service_message, encode_service_message};

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quayvox_routing::{AlertChannelUpdate, HeadsetId, User, ViewUpdate};
+use quayvox_routing::{AlertChannelUpdate, HeadsetId, User, UserId, ViewUpdate};
 
 use super::{
     ACCESS_VERSION, Alert, DecodeMessageError, Instance, RequestReply, WireRevision,
     decode_envelope, encode_envelope,
 };
+use crate::datagram::StreamId;
 use crate::signing::SignedRights;
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -145,6 +146,28 @@ pub struct Reachability {
     /// Those of `faulty_members` whose earpiece works.
     #[prost(uint32, repeated, tag = "12")]
     pub hearing_faulty_members: Vec<u32>,
+    /// The reachable headsets of `multi_headset_members` that have no `DeviceFaults`.
+    #[prost(message, repeated, tag = "13")]
+    pub online_headsets: Vec<MemberHeadset>,
+    /// Their other enrolled headsets. One that a relay of version 0.2.0 may serve is in neither list.
+    #[prost(message, repeated, tag = "14")]
+    pub offline_headsets: Vec<MemberHeadset>,
+}
+
+/// One headset of a user, as its streams identify it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub struct MemberHeadset {
+    #[prost(uint32, tag = "1")]
+    pub user: u32,
+    /// `StreamId::get_device_tag`.
+    #[prost(uint32, tag = "2")]
+    pub device_tag: u32,
+}
+
+/// Returns the device tag of the streams that `user` sends from a headset of `Snapshot::iter_headsets`.
+pub fn get_device_tag(user: &User, (owner, headset): (UserId, HeadsetId)) -> u8 {
+    let headset = if owner == user.id { headset } else { choose_pooled_headset_id(headset, user) };
+    StreamId::new(headset, 0).get_device_tag()
 }
 
 /// Returns the id that a pooled device's streams have, whose tag none of `holder`'s own headsets has.

@@ -9,7 +9,7 @@ use super::wire::{read_flags, read_varint, write_flags, write_varint};
 use super::{DatagramError, DatagramWriter, FrameAge, Record, StreamId};
 use crate::time::LocalTime;
 
-/// A safety-critical channel with more online headsets has only presence and link alarms.
+/// On a safety-critical channel with more online headsets, paths are confirmed only during bursts.
 pub const MAX_SUPERVISED_HEADSETS: usize = 32;
 /// A headset alarms when a member's echo of its timestamp is this old.
 pub const ECHO_TIMEOUT: Duration = Duration::from_millis(1800);
@@ -123,6 +123,8 @@ pub struct SupervisionRecord {
     /// A device that the role needs has failed, which withdraws every echo.
     pub has_device_fault: bool,
     pub is_talking: bool,
+    /// Relays return the record with the pongs of every listener, even one that sends no records.
+    pub is_broadcast: bool,
     /// The sequence of the sender's latest frame, on any channel.
     pub last_sequence: u32,
     /// Bit `i` is set if the frame `last_sequence - i` was sent on this channel.
@@ -139,7 +141,7 @@ impl SupervisionRecord {
     pub fn write_record(&self, writer: &mut DatagramWriter<'_>) -> bool {
         let mut buffer = [0; u8::MAX as usize];
         let output = &mut &mut buffer[..];
-        write_flags(output, [self.has_device_fault, self.is_talking]);
+        write_flags(output, [self.has_device_fault, self.is_talking, self.is_broadcast]);
         output.put_u8(self.role as u8);
         write_varint(output, self.route.talker.0);
         output.put_u32(self.stream.0);
@@ -160,7 +162,7 @@ impl SupervisionRecord {
     /// Parses the body of a `Record::Supervision`.
     pub fn parse(mut body: &[u8]) -> Result<Self, DatagramError> {
         let input = &mut body;
-        let [has_device_fault, is_talking] = read_flags(input)?;
+        let [has_device_fault, is_talking, is_broadcast] = read_flags(input)?;
         let role = match input.try_get_u8()? {
             0 => MemberRole::Listener,
             1 => MemberRole::OtherChannelSelected,
@@ -172,6 +174,7 @@ impl SupervisionRecord {
         Ok(Self {
             has_device_fault,
             is_talking,
+            is_broadcast,
             role,
             stream: StreamId(input.try_get_u32()?),
             route: Route {

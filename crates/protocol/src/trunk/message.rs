@@ -5,7 +5,7 @@ use prost::Message;
 use quayvox_routing::UserId;
 
 use super::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
-use crate::access::{Alert, WireRevision};
+use crate::access::{Alert, MemberHeadset, WireRevision};
 use crate::distribution::{CatchUpRequest, Update};
 use crate::signing::SignedRights;
 
@@ -111,6 +111,9 @@ pub struct Presence {
     /// Also listed in `unreachable`, like `listen_only`.
     #[prost(uint32, repeated, tag = "6")]
     earpiece_lost: Vec<u32>,
+    /// The headsets that make the users in `reachable` so, in ascending order. Version 0.2.0 omits them.
+    #[prost(message, repeated, tag = "7")]
+    pub headsets: Vec<MemberHeadset>,
 }
 
 impl Presence {

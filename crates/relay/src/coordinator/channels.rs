@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayvox_protocol::access::{Reachability, RelayMessage};
+use quayvox_protocol::access::{MemberHeadset, Reachability, RelayMessage, get_device_tag};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::Availability;
@@ -194,6 +194,18 @@ impl Coordinator {
         let faulty_members = list_members(&[Availability::EarpieceLost, Availability::ListenOnly]);
         let hearing_faulty_members = list_members(&[Availability::ListenOnly]);
 
+        let (mut online_headsets, mut offline_headsets) = (Vec::new(), Vec::new());
+        for user in multi_headset_members.iter().map(|id| &snapshot.users[&UserId(*id)]) {
+            for tag in snapshot.iter_headsets(user).map(|headset| get_device_tag(user, headset)) {
+                let headset = MemberHeadset { user: user.id.0, device_tag: tag.into() };
+                match self.is_headset_online(user.id, tag) {
+                    Some(true) => online_headsets.push(headset),
+                    Some(false) => offline_headsets.push(headset),
+                    None => {}
+                }
+            }
+        }
+
         let revision = is_safety_critical.then(|| snapshot.revision.into());
         let common = Reachability {
             channel: id.0,
@@ -204,6 +216,8 @@ impl Coordinator {
             browser_members,
             multi_headset_members,
             hearing_faulty_members,
+            online_headsets,
+            offline_headsets,
             ..Reachability::default()
         };
 

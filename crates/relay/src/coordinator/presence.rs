@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use quayvox_protocol::access::{MemberHeadset, get_device_tag};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::{Availability, Presence, TrunkMessage};
 use quayvox_routing::{NodeId, UserId};
@@ -23,11 +24,14 @@ const MESH_BATCH_DELAY: Duration = Duration::from_millis(2);
 const SITE_BATCH_DELAY: Duration = Duration::from_millis(100);
 const SITE_BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(6);
 
-#[derive(Clone, Copy)]
+/// The device tags of a user's headsets with `Availability::Reachable`.
+type DeviceTags = SmallVec<[u8; 8]>;
+
 pub(super) struct Attachment {
     /// A relay of this site, or the ingress that represents a remote site.
     pub node: NodeId,
     pub availability: Availability,
+    device_tags: DeviceTags,
 }
 
 impl Attachment {
@@ -37,7 +41,9 @@ impl Attachment {
 }
 
 fn get_session_availability(session: &AttachedSession) -> Availability {
-    if !session.state.is_reachable
+    // A handshake does not prove that voice passes, so repeated ones must keep no headset present.
+    let has_voice_path = session.state.has_received_datagram || session.replaces_live_session;
+    if !(session.state.is_reachable && has_voice_path)
         || session.device_details.is_some_and(|details| details.is_locked)
     {
         Availability::Unreachable
@@ -50,10 +56,25 @@ fn get_session_availability(session: &AttachedSession) -> Availability {
     }
 }
 
+/// `users` is in ascending order, and has `None` for a detached user.
+fn build_presence(
+    is_complete: bool,
+    users: &[(UserId, Option<(Availability, DeviceTags)>)],
+) -> TrunkMessage {
+    let states = users.iter().map(|(user, state)| (*user, state.as_ref().map(|state| state.0)));
+    let mut presence = Presence::new(is_complete, states);
+    for (user, state) in users {
+        let tags = state.iter().flat_map(|(_, tags)| tags);
+        let headsets = tags.map(|tag| MemberHeadset { user: user.0, device_tag: (*tag).into() });
+        presence.headsets.extend(headsets);
+    }
+    TrunkMessage::Presence(presence)
+}
+
 /// What has been announced in one scope.
 #[derive(Default)]
 struct Announcement {
-    users: BTreeMap<UserId, Availability>,
+    users: BTreeMap<UserId, (Availability, DeviceTags)>,
     dirty_users: BTreeSet<UserId>,
 }
 
@@ -78,11 +99,20 @@ impl PresenceTable {
         self.attachments.get(&user).map_or(&[], SmallVec::as_slice)
     }
 
-    /// `availability` is `None` if `user` is not attached to `node`.
-    fn set_attachment(&mut self, user: UserId, node: NodeId, availability: Option<Availability>) {
+    /// `state` is `None` if `user` is not attached to `node`.
+    fn set_attachment(
+        &mut self,
+        user: UserId,
+        node: NodeId,
+        state: Option<(Availability, DeviceTags)>,
+    ) {
         let attachments = self.attachments.entry(user).or_default();
         attachments.retain(|attachment| attachment.node != node);
-        attachments.extend(availability.map(|availability| Attachment { node, availability }));
+        attachments.extend(state.map(|(availability, device_tags)| Attachment {
+            node,
+            availability,
+            device_tags,
+        }));
         if attachments.is_empty() {
             self.attachments.remove(&user);
         }
@@ -95,10 +125,18 @@ impl Coordinator {
             .sessions
             .iter_connections(user)
             .map(|connection| &self.sessions.by_connection[&connection]);
-        let sessions = sessions.filter(|session| session.user == user);
-        let availability = sessions.map(get_session_availability).max();
+        let record = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user));
+        let (mut availability, mut device_tags) = (None, DeviceTags::new());
+        for session in sessions.filter(|session| session.user == user) {
+            let state = get_session_availability(session);
+            availability = availability.max(Some(state));
+            if let Some(record) = record.filter(|_| state == Availability::Reachable) {
+                device_tags.push(get_device_tag(record, (session.subject, session.headset)));
+            }
+        }
         self.activate_spare(now);
-        self.record_attachment(now, user, self.config.node, availability, true);
+        let state = availability.zip(Some(device_tags));
+        self.record_attachment(now, user, self.config.node, state, true);
         self.presence.announcements[Scope::Mesh as usize].dirty_users.insert(user);
         self.timers.schedule(Timer::MeshPresence, now + MESH_BATCH_DELAY);
     }
@@ -123,7 +161,12 @@ impl Coordinator {
         if peer.has_presence {
             let is_on_site = peer.scope == Some(Scope::Mesh);
             for (user, availability) in presence.iter_users() {
-                self.record_attachment(now, user, node, availability, is_on_site);
+                let start = presence.headsets.partition_point(|headset| headset.user < user.0);
+                let headsets =
+                    presence.headsets[start..].iter().take_while(|headset| headset.user == user.0);
+                let device_tags = headsets.map(|headset| headset.device_tag as u8).collect();
+                let state = availability.zip(Some(device_tags));
+                self.record_attachment(now, user, node, state, is_on_site);
             }
         }
     }
@@ -148,10 +191,10 @@ impl Coordinator {
         now: LocalTime,
         user: UserId,
         node: NodeId,
-        availability: Option<Availability>,
+        state: Option<(Availability, DeviceTags)>,
         is_on_site: bool,
     ) {
-        self.presence.set_attachment(user, node, availability);
+        self.presence.set_attachment(user, node, state);
         if is_on_site {
             self.expedite_release(now);
             self.presence.announcements[Scope::Remote as usize].dirty_users.insert(user);
@@ -189,18 +232,25 @@ impl Coordinator {
     pub(super) fn announce_presence(&mut self, scope: Scope) {
         let mut changes = Vec::new();
         for user in std::mem::take(&mut self.presence.announcements[scope as usize].dirty_users) {
-            let availability = self.compute_presence(user, scope);
+            let mut device_tags = DeviceTags::from_iter(
+                (self.iter_attachments(user, Some(scope)))
+                    .filter(|(_, availability)| *availability == Availability::Reachable)
+                    .flat_map(|(attachment, _)| attachment.device_tags.iter().copied()),
+            );
+            device_tags.sort_unstable();
+            device_tags.dedup();
+            let state = self.compute_presence(user, scope).zip(Some(device_tags));
             let users = &mut self.presence.announcements[scope as usize].users;
-            let previous = match availability {
-                Some(availability) => users.insert(user, availability),
+            let previous = match state.clone() {
+                Some(state) => users.insert(user, state),
                 None => users.remove(&user),
             };
-            if previous != availability {
-                changes.push((user, availability));
+            if previous != state {
+                changes.push((user, state));
             }
         }
         if !changes.is_empty() {
-            let message = TrunkMessage::Presence(Presence::new(false, changes));
+            let message = build_presence(false, &changes);
             self.send_to_peers(message, |peer| peer.scope == Some(scope) && peer.is_subscriber);
         }
     }
@@ -209,23 +259,46 @@ impl Coordinator {
         let peer = self.peers.by_node.get(&node).filter(|peer| peer.is_subscriber);
         if let Some(scope) = peer.and_then(|peer| peer.scope) {
             let users = self.presence.announcements[scope as usize].users.iter();
-            let presence =
-                Presence::new(true, users.map(|(user, availability)| (*user, Some(*availability))));
-            self.send_to_peer(node, TrunkMessage::Presence(presence));
+            let users = Vec::from_iter(users.map(|(user, state)| (*user, Some(state.clone()))));
+            self.send_to_peer(node, build_presence(true, &users));
         }
     }
 
     /// Returns the availability of `user` through this relay or, for `Scope::Remote`, this site;
     /// `None` if the user is not attached there.
     pub(super) fn compute_presence(&self, user: UserId, scope: Scope) -> Option<Availability> {
-        let states = self.presence.get_attachments(user).iter().filter_map(|attachment| {
+        self.iter_attachments(user, Some(scope)).map(|(_, availability)| availability).max()
+    }
+
+    /// Returns whether a headset of `user` is reachable, and has no fault; `None` if a relay that
+    /// names no headsets may serve it.
+    pub(super) fn is_headset_online(&self, user: UserId, device_tag: u8) -> Option<bool> {
+        let mut is_online = Some(false);
+        for (attachment, availability) in self.iter_attachments(user, None) {
+            if availability != Availability::Reachable {
+                continue;
+            } else if attachment.device_tags.contains(&device_tag) {
+                return Some(true);
+            } else if attachment.device_tags.is_empty() {
+                is_online = None;
+            }
+        }
+        is_online
+    }
+
+    /// Yields the attachments of `user` that are announced in `scope`, or all if that is `None`.
+    fn iter_attachments(
+        &self,
+        user: UserId,
+        scope: Option<Scope>,
+    ) -> impl Iterator<Item = (&Attachment, Availability)> {
+        self.presence.get_attachments(user).iter().filter_map(move |attachment| {
             if attachment.node == self.config.node {
-                return Some(attachment.availability);
+                return Some((attachment, attachment.availability));
             }
             let peer = self.peers.by_node.get(&attachment.node)?;
-            (scope == Scope::Remote && peer.scope == Some(Scope::Mesh))
-                .then_some(attachment.get_availability(peer.state.is_up))
-        });
-        states.max()
+            (scope.is_none_or(|scope| scope == Scope::Remote && peer.scope == Some(Scope::Mesh)))
+                .then_some((attachment, attachment.get_availability(peer.state.is_up)))
+        })
     }
 }

@@ -37,6 +37,8 @@ pub(super) struct AttachedSession {
     pub site: SiteId,
     pub address: SessionAddress,
     pub state: SessionState,
+    /// It took the place of a session whose datagrams were arriving.
+    pub replaces_live_session: bool,
     pub channels: ChannelList,
     /// The base of the next view update.
     pub sent_view: Option<View>,
@@ -196,6 +198,10 @@ impl Coordinator {
             return Err(RefusalReason::Overloaded);
         }
         let replaced_connection = self.sessions.find_connection(user, headset);
+        let replaces_live_session = replaced_connection.is_some_and(|replaced| {
+            let state = self.sessions.by_connection[&replaced].state;
+            state.is_reachable && state.has_received_datagram
+        });
         if let Some(replaced) = replaced_connection {
             self.remove_session(now, replaced);
             self.pending.schedule_close(replaced, now + REFUSAL_TIMEOUT);
@@ -212,6 +218,7 @@ impl Coordinator {
             site: SiteId(attach.site),
             address,
             state: SessionState { is_reachable: true, applied, ..SessionState::default() },
+            replaces_live_session,
             channels: ChannelList::new(),
             sent_view: None,
             sent_alert_channels: Default::default(),
@@ -417,7 +424,9 @@ impl Coordinator {
         {
             self.sessions.view_deadlines.remove(&connection);
         }
-        if state.is_reachable != previous.is_reachable {
+        if state.is_reachable != previous.is_reachable
+            || state.has_received_datagram != previous.has_received_datagram
+        {
             self.update_local_presence(now, user);
         }
         if state != previous {

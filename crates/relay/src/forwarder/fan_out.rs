@@ -164,9 +164,6 @@ impl Forwarder {
         origin: Origin,
         is_from_network: bool,
     ) -> Result<(), DropReason> {
-        if supervision::is_from_monitor(&self.snapshot, record) {
-            return Ok(());
-        }
         let is_recent_departure =
             self.supervision.insert_record(now, record, origin.paths, &self.snapshot)?;
         let Some(channel) = self.table.channels.get(&record.route.channel) else { return Ok(()) };

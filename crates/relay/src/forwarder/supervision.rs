@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use quayvox_protocol::access::get_device_tag;
 use quayvox_protocol::datagram::{
     DatagramWriter, ECHO_TIMEOUT, Echo, EchoList, LinkClock, MAX_SUPERVISED_HEADSETS, MemberRole,
-    PeerTime, StreamId, SupervisionRecord,
+    PeerTime, SupervisionRecord,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, Snapshot, UserId, Verdict, evaluate_gate};
@@ -13,7 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::DropReason;
 use crate::worker::Paths;
 
-/// A further headset's record replaces the channel's oldest.
+/// A further headset's record replaces the channel's oldest, and a talker's last of all.
 const MAX_ENTRY_COUNT: usize = 2 * MAX_SUPERVISED_HEADSETS;
 /// Bounds the records that wait for one session's next pong.
 const MAX_REPLY_COUNT: usize = 1024;
@@ -32,6 +33,13 @@ struct Entry {
     was_enrolled: bool,
     /// Where the record has been passed on.
     paths: Paths,
+    is_from_monitor: bool,
+}
+
+impl Entry {
+    fn is_broadcast(&self, now: LocalTime) -> bool {
+        self.record.is_broadcast && now - self.received_at < ECHO_TIMEOUT && !self.is_from_monitor
+    }
 }
 
 #[derive(Default)]
@@ -60,11 +68,7 @@ fn get_headset_key(record: &SupervisionRecord) -> (UserId, u8) {
 fn is_enrolled(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
     let (user, tag) = get_headset_key(record);
     let Some(user) = snapshot.users.get(&user) else { return false };
-    let device = user.device.and_then(|id| snapshot.users.get(&id));
-    let pooled = device.into_iter().flat_map(|device| &device.headsets);
-    let pooled = pooled.map(|id| quayvox_protocol::access::choose_pooled_headset_id(*id, user));
-    let mut headsets = user.headsets.iter().copied().chain(pooled);
-    headsets.any(|headset| StreamId::new(headset, 0).get_device_tag() == tag)
+    snapshot.iter_headsets(user).any(|headset| get_device_tag(user, headset) == tag)
 }
 
 /// Returns whether the sender is a member, and, if it is a speaker, whether its frames would pass.
@@ -82,8 +86,9 @@ fn is_routed(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
     })
 }
 
-/// Returns whether the sender is a browser that only listens. No member gets its records.
-pub(super) fn is_from_monitor(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
+/// Returns whether the sender is a browser that only listens. Its records go to other relays, because
+/// version 0.2.0 lists it as a member, but to no session.
+fn is_from_monitor(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
     let user = snapshot.users.get(&record.route.talker);
     let channel = snapshot.channels.get(&record.route.channel);
     user.zip(channel).is_some_and(|(user, channel)| user.is_monitoring(channel))
@@ -113,7 +118,15 @@ impl SupervisionTable {
                 (stored.record.stream, stored.record.role) == (record.stream, record.role)
             })
             .map_or(now, |stored| stored.role_since);
-        let entry = Entry { record: *record, received_at: now, role_since, was_enrolled, paths };
+        let is_from_monitor = is_from_monitor(snapshot, record);
+        let entry = Entry {
+            record: *record,
+            received_at: now,
+            role_since,
+            was_enrolled,
+            paths,
+            is_from_monitor,
+        };
         if let Some(stored) = stored {
             let advance = record.timestamp_millis.wrapping_sub(stored.record.timestamp_millis);
             let is_new = advance as i32 > 0 || advance == 0 && !stored.paths.contains(paths);
@@ -123,10 +136,14 @@ impl SupervisionTable {
             *stored = entry;
         } else if entries.len() < MAX_ENTRY_COUNT {
             entries.push(entry);
-        } else if let Some(oldest) = entries.iter_mut().min_by_key(|entry| entry.received_at) {
+        } else if let Some(oldest) =
+            entries.iter_mut().min_by_key(|entry| (entry.is_broadcast(now), entry.received_at))
+        {
             *oldest = entry;
         }
-        Ok(record.role == MemberRole::Departed && now - role_since < DEPARTURE_BROADCAST_DURATION)
+        Ok(record.role == MemberRole::Departed
+            && !is_from_monitor
+            && now - role_since < DEPARTURE_BROADCAST_DURATION)
     }
 
     /// Queues, for the session that sent `request`, the other headsets' recent records, and the
@@ -155,6 +172,7 @@ impl SupervisionTable {
             }
             if (wait < ECHO_TIMEOUT || is_expected && reply.role == MemberRole::Departed)
                 && get_headset_key(&reply) != get_headset_key(request)
+                && !entry.is_from_monitor
                 && replies.len() < MAX_REPLY_COUNT
             {
                 // A monitor confirms only the path from the member, so the relay supplies its echo.
@@ -166,6 +184,31 @@ impl SupervisionTable {
                 };
                 reply.echoes = echo.map(|echo| (request.stream, echo)).into_iter().collect();
                 replies.push(reply);
+            }
+        }
+    }
+
+    /// Queues the other users' broadcast records of `channel`, unless the session of `user` has asked
+    /// for all records.
+    pub fn queue_broadcasts(
+        &mut self,
+        now: LocalTime,
+        (session_index, user): (u32, UserId),
+        channel: ChannelId,
+    ) {
+        let index = session_index as usize;
+        self.replies.resize_with(self.replies.len().max(index + 1), Vec::new);
+        let replies = &mut self.replies[index];
+        for entry @ Entry { record, .. } in self.channels.get(&channel).into_iter().flatten() {
+            let is_same_sender = |reply: &SupervisionRecord| {
+                reply.route.channel == channel && get_headset_key(reply) == get_headset_key(record)
+            };
+            if entry.is_broadcast(now)
+                && record.route.talker != user
+                && replies.len() < MAX_REPLY_COUNT
+                && !replies.iter().any(is_same_sender)
+            {
+                replies.push(SupervisionRecord { echoes: EchoList::default(), ..*record });
             }
         }
     }

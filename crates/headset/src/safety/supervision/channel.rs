@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayvox_protocol::access::{PRESENCE_TIMEOUT, Reachability};
+use quayvox_protocol::access::{MemberHeadset, Reachability};
 use quayvox_protocol::datagram::{
     ECHO_TIMEOUT, EchoList, MAX_SUPERVISED_HEADSETS, MemberRole, SpeechLevel, Stamp, StreamId,
     SupervisionRecord,
@@ -11,9 +11,9 @@ use quayvox_protocol::datagram::{
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelSlice, Revision, UserId, View};
 
-use super::MemberChange;
 use super::frame_window::SequenceSet;
 use super::member::{AlarmState, Member};
+use super::{MemberChange, POLL_INTERVAL};
 
 /// The headset polls its relay while an echo is older than this.
 const POLL_AGE: Duration = Duration::from_millis(1200);
@@ -28,18 +28,6 @@ pub(super) const IN_USE_DURATION: Duration = Duration::from_secs(10);
 
 /// A headset that has announced its departure is reported as absent within this time.
 const DEPARTURE_REPORT_TIMEOUT: Duration = Duration::from_secs(4);
-/// Replaces `DEPARTURE_REPORT_TIMEOUT` for a user with several headsets: a later absence may be the
-/// failure of another one. The margin covers that headset's ping interval and jitter.
-const MULTI_HEADSET_REPORT_TIMEOUT: Duration =
-    PRESENCE_TIMEOUT.saturating_sub(Duration::from_millis(700));
-
-/// A headset's first record with `MemberRole::Departed`.
-struct DepartureNotice {
-    stream: StreamId,
-    received_at: LocalTime,
-    /// The notice accounts for the absence of the user, and not only of this headset.
-    covers_user: bool,
-}
 
 /// The end of a member's speech, by plan or by a restart.
 struct Departure {
@@ -65,8 +53,7 @@ pub(super) struct OwnState {
 impl OwnState {
     fn supervises_member(self, member: &Member) -> bool {
         member.user != self.user
-            && member.role != MemberRole::Departed
-            && (member.role == MemberRole::Speaker || !member.is_browser)
+            && member.is_supervised()
             && [self.role, member.role].contains(&MemberRole::Speaker)
     }
 }
@@ -75,6 +62,8 @@ impl OwnState {
 pub(super) struct SupervisedChannel {
     pub members: Vec<Member>,
     pub sent_frames: SequenceSet,
+    /// The capture time of the latest of `sent_frames`.
+    sent_at: Option<LocalTime>,
     departures: Vec<Departure>,
     /// The echoes at the start of a suspected device fault, and that time.
     frozen_echoes: Option<(EchoList, LocalTime)>,
@@ -86,10 +75,14 @@ pub(super) struct SupervisedChannel {
     browser_users: Vec<u32>,
     /// `Reachability::multi_headset_members` of the latest report.
     multi_headset_users: Vec<u32>,
-    /// The headsets that are in a burst, while no records are sent.
+    /// `Reachability::online_headsets` of the latest report.
+    online_headsets: Vec<MemberHeadset>,
+    /// `Reachability::offline_headsets` of the latest report.
+    offline_headsets: Vec<MemberHeadset>,
+    /// The headsets that are in a burst, while no regular records are sent.
     unsupervised_talkers: Vec<Member>,
-    /// The latest notice of each user.
-    departure_notices: BTreeMap<UserId, DepartureNotice>,
+    /// When each headset's latest record with `MemberRole::Departed` arrived.
+    departure_notices: BTreeMap<MemberHeadset, LocalTime>,
     /// The greatest `Reachability::revision` so far.
     report_revision: Option<Revision>,
     /// `Reachability::members` at that revision, and of each report adopted since.
@@ -102,6 +95,10 @@ pub(super) struct SupervisedChannel {
 
 fn may_speak(channel: &ChannelSlice, user: UserId) -> bool {
     channel.get_speak_right(user).is_some_and(|right| !right.muted)
+}
+
+fn identify_headset(user: UserId, stream: StreamId) -> MemberHeadset {
+    MemberHeadset { user: user.0, device_tag: stream.get_device_tag().into() }
 }
 
 /// Returns whether `member` is known only from a report that a newer one may yet correct.
@@ -121,7 +118,18 @@ impl SupervisedChannel {
         self.present_users.len() <= MAX_SUPERVISED_HEADSETS
     }
 
-    pub fn record_speech(&mut self, time: LocalTime, stamp: &Stamp) {
+    /// Without regular records, a talker's go to every listener, until all have seen the burst's end.
+    pub fn is_broadcasting(&self, now: LocalTime) -> bool {
+        !self.sends_records() && self.sent_at.is_some_and(|time| now - time < ECHO_TIMEOUT)
+    }
+
+    pub fn record_sent(&mut self, captured_at: LocalTime, stamp: &Stamp) {
+        self.sent_frames.insert_mask(stamp.sequence, 1);
+        self.sent_at = Some(captured_at);
+        self.record_speech(captured_at, stamp);
+    }
+
+    fn record_speech(&mut self, time: LocalTime, stamp: &Stamp) {
         if stamp.level != SpeechLevel::SILENT {
             self.used_at = time;
         }
@@ -163,10 +171,31 @@ impl SupervisedChannel {
         self.listed_users.as_ref().is_none_or(|users| users.contains(&user))
     }
 
-    /// Returns whether the absence of `user` would be unplanned.
-    pub fn is_expected(&self, user: UserId) -> bool {
-        (self.report_revision.is_none() || self.reported_users.contains(&user))
-            && self.departure_notices.get(&user).is_none_or(|notice| !notice.covers_user)
+    fn is_reported(&self, user: UserId) -> bool {
+        self.report_revision.is_none() || self.reported_users.contains(&user)
+    }
+
+    fn has_departure_notice(&self, user: UserId) -> bool {
+        self.departure_notices.keys().any(|headset| headset.user == user.0)
+    }
+
+    /// Returns whether the absence of `user`, or of its headset with `device_tag`, is unplanned.
+    pub fn is_expected(&self, user: UserId, device_tag: Option<u8>) -> bool {
+        let is_announced = match device_tag.map(u32::from) {
+            Some(device_tag) => {
+                self.departure_notices.contains_key(&MemberHeadset { user: user.0, device_tag })
+            }
+            None => self.has_departure_notice(user) && !self.multi_headset_users.contains(&user.0),
+        };
+        self.is_reported(user) && !is_announced
+    }
+
+    /// Returns whether `user` has left the channel, or has powered each running headset off.
+    fn has_departed(&self, user: UserId) -> bool {
+        let mut running = self.online_headsets.iter().filter(|headset| headset.user == user.0);
+        !self.is_reported(user)
+            || self.has_departure_notice(user)
+                && running.all(|headset| self.departure_notices.contains_key(headset))
     }
 
     /// Returns whether the members are waiting for this headset's next record.
@@ -182,17 +211,20 @@ impl SupervisedChannel {
         if let Some((echoes, _)) = self.frozen_echoes {
             return echoes;
         }
-        let select = |is_online| {
-            self.members.iter().filter(move |member| member.is_online(now) == is_online)
+        // The list is bounded, so withdrawals come first, and offline members last.
+        let get_rank = move |member: &Member| match member.is_online(now) {
+            true => u8::from(!member.is_missing_speech()),
+            false => 2,
         };
-        select(true).chain(select(false)).filter_map(|member| member.build_echo(now)).collect()
+        let select = |rank| self.members.iter().filter(move |member| get_rank(member) == rank);
+        (0..=2).flat_map(select).filter_map(|member| member.build_echo(now)).collect()
     }
 
     /// Notes that the member at `index` leaves, or stops speaking, as planned.
     fn add_departure(&mut self, now: LocalTime, index: usize, own: OwnState) {
         let member = &self.members[index];
         // A speaker's move arrives twice: in the view, and then in the report.
-        let is_repeated = member.role == MemberRole::Listener
+        let is_repeated = (member.role == MemberRole::Listener || !self.sends_records())
             && self.departures.iter().any(|departure| departure.user == member.user);
         if own.supervises_member(member) && member.alarm != AlarmState::Acknowledged && !is_repeated
         {
@@ -238,12 +270,15 @@ impl SupervisedChannel {
             .collect()
     }
 
-    /// Returns the users who are known to hear this channel.
+    /// Returns the supervised users who are known to hear this channel.
     pub fn collect_listeners(&self, now: LocalTime) -> Vec<UserId> {
         if !self.sends_records() {
-            return self.present_users.clone();
+            let users = self.present_users.iter().copied();
+            return users.filter(|user| !self.browser_users.contains(&user.0)).collect();
         }
-        let is_listening = |member: &&Member| member.is_online(now) && !member.has_failed(now);
+        let is_listening = |member: &&Member| {
+            member.is_online(now) && !member.has_failed(now) && member.is_supervised()
+        };
         self.members.iter().filter(is_listening).map(|member| member.user).collect()
     }
 
@@ -294,13 +329,16 @@ impl SupervisedChannel {
         let present_users = report.iter_present_members().map(UserId).collect();
         let previous_users = std::mem::replace(&mut self.present_users, present_users);
         let was_sending = previous_users.len() <= MAX_SUPERVISED_HEADSETS;
-        self.departure_notices.retain(|user, notice| {
-            let is_absent = !report.is_present(user.0);
-            notice.covers_user |=
-                is_absent && now - notice.received_at < MULTI_HEADSET_REPORT_TIMEOUT;
-            previous_users.contains(user) || is_absent
+        self.departure_notices.retain(|headset, _| {
+            let has_user_returned =
+                report.is_present(headset.user) && !previous_users.contains(&UserId(headset.user));
+            !(has_user_returned
+                || report.online_headsets.contains(headset)
+                    && self.offline_headsets.contains(headset))
         });
-        let is_speaker = |state: &Self, user| may_speak(channel, user) && state.is_expected(user);
+        self.online_headsets.clone_from(&report.online_headsets);
+        self.offline_headsets.clone_from(&report.offline_headsets);
+        let is_speaker = |state: &Self, user| may_speak(channel, user) && !state.has_departed(user);
         // A talker's absence may be reported before the change that caused it.
         let talkers = self.unsupervised_talkers.iter().filter(|talker| talker.is_in_burst(now));
         let talkers = talkers.map(|talker| talker.user);
@@ -336,17 +374,11 @@ impl SupervisedChannel {
 
     fn handle_departure_notice(&mut self, now: LocalTime, record: &SupervisionRecord) {
         let (user, stream) = (record.route.talker, record.stream);
-        let has_other_headset = self.multi_headset_users.contains(&user.0);
-        if self.departure_notices.get(&user).is_none_or(|notice| notice.stream != stream) {
-            // The report of the absence may overtake the record.
-            let covers_user = !has_other_headset || !self.present_users.contains(&user);
-            let notice = DepartureNotice { stream, received_at: now, covers_user };
-            self.departure_notices.insert(user, notice);
-        }
+        self.departure_notices.insert(identify_headset(user, stream), now);
         if self.sends_records() || !self.present_speakers.contains(&user) {
             return;
         }
-        if !self.is_expected(user) {
+        if self.has_departed(user) {
             self.add_unsupervised_departure(now, user, record.is_talking);
         } else if self
             .unsupervised_talkers
@@ -381,7 +413,14 @@ impl SupervisedChannel {
             Some(index) if !self.members[index].is_new_record(now, record) => return false,
             Some(index) => index,
             None => {
-                self.members.push(Member::new(now, user, None, record.role));
+                // A burst's frames may precede its first record.
+                let mut talkers =
+                    self.unsupervised_talkers.iter().filter(|_| !self.sends_records());
+                let talker = talkers
+                    .find(|talker| (talker.user, talker.stream) == (user, Some(record.stream)));
+                let member =
+                    talker.cloned().unwrap_or_else(|| Member::new(now, user, None, record.role));
+                self.members.push(member);
                 self.members.len() - 1
             }
         };
@@ -403,6 +442,8 @@ impl SupervisedChannel {
             }
         }
         let is_waiting = self.members[index].adopt_record(now, record, own_stream);
+        let is_waiting =
+            is_waiting && (self.sends_records() || self.members[index].is_missing_speech());
         if let Some(placeholder_index) = placeholder_index.filter(|other| *other != index) {
             self.members.remove(placeholder_index);
         }
@@ -416,9 +457,8 @@ impl SupervisedChannel {
         own: OwnState,
         mut report_change: impl FnMut(UserId, MemberChange),
     ) {
-        self.update_limit(now);
-        self.departure_notices
-            .retain(|_, notice| now - notice.received_at < DEPARTURE_REPORT_TIMEOUT);
+        self.update_limit(now, own);
+        self.departure_notices.retain(|_, time| now - *time < DEPARTURE_REPORT_TIMEOUT);
         self.unsupervised_talkers.retain(|talker| talker.has_recent_frame(now));
         for member in &mut self.members {
             member.is_browser = self.browser_users.contains(&member.user.0);
@@ -449,14 +489,16 @@ impl SupervisedChannel {
                 || member.has_recent_record(now)
                 || self.present_users.contains(&member.user)
         });
-        let unsupervised_speakers =
-            if self.sends_records() { &[] } else { &*self.present_speakers };
+        let (members, unsupervised_speakers) = match self.sends_records() {
+            true => (&self.members[..], &[][..]),
+            false => (&[][..], &self.present_speakers[..]),
+        };
         self.departures.retain_mut(|departure| {
             let elapsed = now - departure.at;
             if elapsed < DEPARTURE_DELAY && !departure.cuts_burst {
                 return true;
             }
-            let mut speakers = self.members.iter().filter(|member| {
+            let mut speakers = members.iter().filter(|member| {
                 (member.role, member.alarm) == (MemberRole::Speaker, AlarmState::Inactive)
                     && member.user != own.user
             });
@@ -476,18 +518,26 @@ impl SupervisedChannel {
         });
     }
 
-    /// Over the limit, presence alarms take over. An alarm that already sounds for an absent user stays.
-    fn update_limit(&mut self, now: LocalTime) {
+    /// Over the limit, presence alarms take over, except that an open burst needs its next frame. An
+    /// alarm that already sounds for an absent user stays.
+    fn update_limit(&mut self, now: LocalTime, own: OwnState) {
         let online_count = 1 + self.members.iter().filter(|member| member.is_online(now)).count();
         let is_over_limit = online_count > MAX_SUPERVISED_HEADSETS || !self.sends_records();
         if std::mem::replace(&mut self.is_over_limit, is_over_limit) || is_over_limit {
             self.members.retain_mut(|member| {
-                if member.is_online(now) {
-                    member.confirmed_at = now;
-                }
-                member.is_online(now)
-                    || member.alarm == AlarmState::Sounding
-                        && !self.present_users.contains(&member.user)
+                let is_absent = !self.present_users.contains(&member.user);
+                let headset = member.stream.map(|stream| identify_headset(member.user, stream));
+                // The link alarm or a departure already accounts for the burst's end.
+                member.is_burst_open &= now >= own.alarms_from
+                    && self.departures.iter().all(|departure| departure.user != member.user);
+                let burst_time = member.get_open_burst_time().filter(|time| {
+                    let has_presence_alarm = is_absent
+                        || headset.is_some_and(|headset| self.offline_headsets.contains(&headset));
+                    now - *time < IN_USE_DURATION && !has_presence_alarm
+                });
+                let confirmed_at = burst_time.or(member.is_online(now).then_some(now));
+                member.confirmed_at = confirmed_at.unwrap_or(member.confirmed_at);
+                confirmed_at.is_some() || member.alarm == AlarmState::Sounding && is_absent
             });
         }
     }
@@ -514,8 +564,15 @@ impl SupervisedChannel {
         self.members.iter().filter(is_awaited).map(|member| member.confirmed_at).min()
     }
 
-    pub fn get_poll_time(&self, own: OwnState) -> Option<LocalTime> {
-        self.get_oldest_confirmation(own).map(|time| time + POLL_AGE)
+    pub fn get_poll_time(&self, now: LocalTime, own: OwnState) -> Option<LocalTime> {
+        let echo_poll_time = self.get_oldest_confirmation(own).map(|time| time + POLL_AGE);
+        if self.sends_records() {
+            return echo_poll_time;
+        }
+        // No echo times out, so a talker polls for withdrawals, and a listener for missed frames.
+        let sent_at = self.sent_at.filter(|time| now - *time < 2 * POLL_INTERVAL);
+        let unconfirmed = self.members.iter().filter_map(Member::get_unconfirmed_record_time);
+        unconfirmed.map(|time| time + POLL_INTERVAL).chain(sent_at).chain(echo_poll_time).min()
     }
 
     /// Returns when `update_alarms` must next run. Each pong runs it too.

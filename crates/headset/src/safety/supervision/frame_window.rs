@@ -46,7 +46,7 @@ impl SequenceSet {
 }
 
 /// A frame that is still in flight counts as missed, which adds about three to the count.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct FrameWindow {
     sent: SequenceSet,
     played: SequenceSet,

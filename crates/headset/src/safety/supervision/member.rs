@@ -20,6 +20,7 @@ pub(super) enum AlarmState {
     Acknowledged,
 }
 
+#[derive(Clone)]
 pub(super) struct Member {
     pub user: UserId,
     /// `None` if a relay has reported the user as present, and no record has arrived.
@@ -161,14 +162,33 @@ impl Member {
         self.newest_record.is_some_and(|(_, received_at)| now - received_at < ECHO_TIMEOUT)
     }
 
+    /// A browser is supervised only while it has selected the channel.
+    pub fn is_supervised(&self) -> bool {
+        self.role == MemberRole::Speaker || self.role != MemberRole::Departed && !self.is_browser
+    }
+
     pub fn is_online(&self, now: LocalTime) -> bool {
         self.role != MemberRole::Departed && self.has_recent_record(now)
     }
 
     pub fn is_in_burst(&self, now: LocalTime) -> bool {
-        self.is_burst_open
-            && self.played_at - self.audible_at < ECHO_TIMEOUT
-            && self.has_recent_frame(now)
+        self.get_open_burst_time().is_some() && self.has_recent_frame(now)
+    }
+
+    /// Returns when the latest frame was played, if it belongs to an audible burst with no known end.
+    pub fn get_open_burst_time(&self) -> Option<LocalTime> {
+        (self.is_burst_open && self.played_at - self.audible_at < ECHO_TIMEOUT)
+            .then_some(self.played_at)
+    }
+
+    pub fn is_missing_speech(&self) -> bool {
+        self.frames.is_missing_speech()
+    }
+
+    /// Returns when the newest record arrived, if the speech before it has not been played.
+    pub fn get_unconfirmed_record_time(&self) -> Option<LocalTime> {
+        let (_, received_at) = self.newest_record?;
+        (!self.frames.is_record_confirmed()).then_some(received_at)
     }
 
     pub fn has_recent_frame(&self, now: LocalTime) -> bool {

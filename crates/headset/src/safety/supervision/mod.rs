@@ -4,6 +4,8 @@
 //! member is lost when its echo of this headset's timestamp is too old, or withdrawn. See
 //! `journal/supervision.md`.
 
+#[cfg(test)]
+mod browser_tests;
 mod channel;
 mod frame_window;
 mod member;
@@ -14,11 +16,13 @@ use std::time::Duration;
 
 use quayvox_protocol::access::{DeviceFaults, Reachability};
 use quayvox_protocol::datagram::{
-    DatagramWriter, FIXED_SPEECH_DELAY, FrameAge, MemberRole, Stamp, StreamId, SupervisionRecord,
+    DatagramWriter, Echo, EchoList, FIXED_SPEECH_DELAY, FrameAge, MemberRole, Stamp, StreamId,
+    SupervisionRecord,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, Revision, Route, UserId, Verdict, View};
 
+use super::presence::DroppedMember;
 use channel::{DEPARTURE_DELAY, IN_USE_DURATION, OwnState, SupervisedChannel};
 use member::{AlarmState, Member};
 
@@ -190,9 +194,8 @@ impl Supervision {
         let Some(view) = self.view.as_ref().filter(|_| !self.cut_bursts.is_empty()) else { return };
         for report in reports {
             let is_listening = |user: &UserId| {
-                (report.online_members.contains(&user.0)
-                    || report.hearing_faulty_members.contains(&user.0))
-                    && !report.browser_members.contains(&user.0)
+                report.online_members.contains(&user.0)
+                    || report.hearing_faulty_members.contains(&user.0)
             };
             self.cut_bursts.retain(|cut| {
                 let is_later = report.channel == cut.channel.0
@@ -205,9 +208,9 @@ impl Supervision {
         }
     }
 
-    /// Returns whether the absence of `user` from `channel` would be unplanned.
-    pub fn is_expected(&self, (channel, user): (ChannelId, UserId)) -> bool {
-        self.channels.get(&channel).is_some_and(|channel| channel.is_expected(user))
+    /// Returns whether the absence of the member from `channel` is unplanned.
+    pub fn is_expected(&self, (channel, user, device_tag): DroppedMember) -> bool {
+        self.channels.get(&channel).is_some_and(|channel| channel.is_expected(user, device_tag))
     }
 
     /// Takes the primary relay's current report for one channel.
@@ -224,19 +227,38 @@ impl Supervision {
     pub fn handle_record(&mut self, now: LocalTime, record: &SupervisionRecord) {
         let Some(view) = &self.view else { return };
         let own = self.bind_own_state(view)(record.route.channel);
+        let mut record = *record;
+        // No member echoes a monitor, and a relay of version 0.2.0 does not supply that echo.
+        if record.echoes.find_echo(self.stream).is_none()
+            && view
+                .get_channel(record.route.channel)
+                .is_some_and(|slice| view.user.is_monitoring(slice))
+        {
+            let echo = Echo::Timestamp(SupervisionRecord::convert_to_timestamp(now) as u16);
+            record.echoes = EchoList::from_iter([(self.stream, echo)]);
+        }
         let is_gated = record.role == MemberRole::Speaker && record.route.talker != own.user;
         if let Some(channel) = self.channels.get_mut(&record.route.channel)
-            && (!is_gated || view.check_gate(&record.route) == Verdict::Pass)
+            && (!is_gated
+                || match view.check_gate(&record.route) {
+                    Verdict::Pass => true,
+                    // The frames that this headset's older view stops count as missed.
+                    Verdict::Hold => !channel.sends_records(),
+                    Verdict::Deny(_) => false,
+                })
         {
-            self.is_ping_urgent |= channel.handle_record(now, record, own, self.stream, view);
+            self.is_ping_urgent |= channel.handle_record(now, &record, own, self.stream, view);
         }
     }
 
     pub fn record_sent(&mut self, captured_at: LocalTime, stamp: &Stamp) {
         self.last_sequence = stamp.sequence;
         if let Some(channel) = self.channels.get_mut(&stamp.route.channel) {
-            channel.sent_frames.insert_mask(stamp.sequence, 1);
-            channel.record_speech(captured_at, stamp);
+            channel.record_sent(captured_at, stamp);
+            if !channel.sends_records() {
+                // Listeners learn of the burst, and the talker of their withdrawals, without delay.
+                self.poll_at = Some(captured_at);
+            }
         }
     }
 
@@ -293,11 +315,15 @@ impl Supervision {
                 role,
                 has_device_fault: stops_speech(local.device_faults, role),
                 is_talking: is_talking && last_sequence == self.last_sequence,
+                is_broadcast: channel.is_broadcasting(now),
                 last_sequence,
                 sent_mask: channel.sent_frames.get_mask(last_sequence) as u64,
                 echoes: channel.build_echoes(now),
             };
-            let is_needed = channel.sends_records() || role == MemberRole::Departed;
+            let is_needed = channel.sends_records()
+                || role == MemberRole::Departed
+                || record.is_broadcast
+                || channel.members.iter().any(Member::is_missing_speech);
             if is_needed && !record.write_record(writer) {
                 return false;
             }
@@ -335,7 +361,8 @@ impl Supervision {
                 let is_suspected = stops_speech(self.suspected_faults, own.role);
                 self.is_ping_urgent |= channel.set_echoes_frozen(now, is_suspected);
                 channel.update_alarms(now, own, |user, change| report_change(id, user, change));
-                self.poll_at = self.poll_at.into_iter().chain(channel.get_poll_time(own)).min();
+                self.poll_at =
+                    self.poll_at.into_iter().chain(channel.get_poll_time(now, own)).min();
                 self.alarm_at = self.alarm_at.into_iter().chain(channel.get_alarm_time(own)).min();
             }
         }
@@ -397,11 +424,12 @@ impl Supervision {
     /// orderly power-off, those are only the lost ones: the others may leave meanwhile.
     pub fn find_changed_members(&self, stored: &[MemberRecord]) -> Option<Vec<MemberRecord>> {
         self.view.as_ref()?;
-        let is_stored = |member: &&Member| match member.alarm {
-            AlarmState::Inactive => self.power_off.is_none() && member.role != MemberRole::Departed,
-            alarm => alarm == AlarmState::Sounding,
-        };
         let records = self.channels.iter().flat_map(|(id, channel)| {
+            let is_supervising = self.power_off.is_none() && channel.sends_records();
+            let is_stored = move |member: &&Member| match member.alarm {
+                AlarmState::Inactive => is_supervising && member.role != MemberRole::Departed,
+                alarm => alarm == AlarmState::Sounding,
+            };
             channel.members.iter().filter(is_stored).map(|member| MemberRecord {
                 channel: id.0,
                 user: member.user.0,

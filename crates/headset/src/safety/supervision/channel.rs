@@ -16,7 +16,7 @@ use super::member::{AlarmState, Member};
 use super::{MemberChange, POLL_INTERVAL};
 
 /// The headset polls its relay while an echo is older than this.
-const POLL_AGE: Duration = Duration::from_millis(1200);
+const POLL_AGE: Duration = Duration::from_millis(900);
 /// One change may replace a speaker, whose successor is reported slightly later.
 pub(super) const DEPARTURE_DELAY: Duration = Duration::from_millis(500);
 /// After a join or a failover, an outdated report may precede the current one by this long.

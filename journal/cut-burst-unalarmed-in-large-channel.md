@@ -16,6 +16,9 @@ its first datagram.
 The next let a session inherit the silence of the one that it replaced; a trace showed that the headset closed its sessions, and
 attached at another site.
 
+The rule for presence first applied to every user. It gains nothing without a member alarm, and it moved the overloaded cell's test to
+79.7% played, against a limit of 80% (24 seeds: 79 to 92% with it, 77 to 91% without). It now applies only to members of safety-critical channels.
+
 **Cost.** Above the limit, a talker pings ten times a second, and each pong has the size of a speech datagram. The talker, the
 listener and their relays must be newer than 0.2.0.
 

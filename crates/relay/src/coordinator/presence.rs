@@ -40,10 +40,11 @@ impl Attachment {
     }
 }
 
-fn get_session_availability(session: &AttachedSession) -> Availability {
-    // A handshake does not prove that voice passes, so repeated ones must keep no headset present.
+fn get_session_availability(session: &AttachedSession, is_supervised: bool) -> Availability {
+    // A handshake does not prove that voice passes, so repeated ones must prevent no member alarm.
     let has_voice_path = session.state.has_received_datagram || session.replaces_live_session;
-    if !(session.state.is_reachable && has_voice_path)
+    if !session.state.is_reachable
+        || is_supervised && !has_voice_path
         || session.device_details.is_some_and(|details| details.is_locked)
     {
         Availability::Unreachable
@@ -126,9 +127,12 @@ impl Coordinator {
             .iter_connections(user)
             .map(|connection| &self.sessions.by_connection[&connection]);
         let record = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user));
+        let is_supervised = self.snapshot.as_ref().zip(record).is_some_and(|(snapshot, user)| {
+            snapshot.iter_user_channels(user).any(|channel| channel.safety_critical)
+        });
         let (mut availability, mut device_tags) = (None, DeviceTags::new());
         for session in sessions.filter(|session| session.user == user) {
-            let state = get_session_availability(session);
+            let state = get_session_availability(session, is_supervised);
             availability = availability.max(Some(state));
             if let Some(record) = record.filter(|_| state == Availability::Reachable) {
                 device_tags.push(get_device_tag(record, (session.subject, session.headset)));

@@ -12,21 +12,6 @@ fn move_to_crane(index: usize) -> Operation {
 
 #[test]
 #[should_panic(expected = "known issue:")]
-fn the_talker_of_a_lift_of_33_headsets_is_warned_when_only_speech_stops() {
-    let mut testbed = Testbed::start(33);
-    testbed.apply_change((0..33).map(move_to_crane));
-    testbed.advance_millis(2000);
-    assert!(testbed.find_listeners(TALKER).contains(&LISTENER));
-    testbed.clients[LISTENER].max_datagram_size = 100;
-    testbed.clear_events();
-    testbed.press_talk(TALKER);
-    testbed.advance_millis(4000);
-    assert_eq!(testbed.clients[LISTENER].iter_played().count(), 0);
-    assert!(!testbed.get_alarms(TALKER).is_empty(), "known issue: the talker has no alarm");
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
 fn the_talker_is_warned_of_a_lift_member_who_was_cut_off_before_the_join() {
     let mut testbed = Testbed::start(3);
     testbed.set_link_state(LISTENER, LinkState::Down);

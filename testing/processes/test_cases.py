@@ -18,6 +18,7 @@ TIMEOUT_S = 600
 SETTINGS = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())
 KNOWN_ISSUES, VARIANTS = SETTINGS["cases"], SETTINGS["variants"]
 CASE_NAMES = [f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("cases/*/*-*.py")]
+CASE_NAMES += [f"clients/random-faults --seed {seed}" for seed in (2, 3, 4)]
 
 
 class PromiseError(AssertionError):

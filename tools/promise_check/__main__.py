@@ -1,6 +1,7 @@
 """Record clients of a local cluster while its nodes fail, and check the record.
 
-Exit status: 0 if each promise held, 1 on a violation, 2 if a full run missed a mutation.
+Exit status: 0 if each promise held, 1 on a violation, 2 if a full run missed a mutation, and
+3 if the run is invalid: a check passes only by subtracting this tool's own scheduler stalls.
 Example: python -m tools.promise_check --binary target/release/quayvox --seed 1 --duration-s 120
 """
 
@@ -133,16 +134,21 @@ def report_results(history: History, has_all_faults: bool) -> int:
     gap_s = max(gap.end - gap.start for gap in collect_gaps(history))
     print(f"writes {outcomes}, {len(history.reads)} reads, {len(history.tones)} tones")
     print(f"longest gap {gap_s:.2f} s, stalls {sum_stalls(history, 0, history.end):.2f} s")
-    has_violation = has_missed_mutation = False
+    has_violation = has_missed_mutation = is_invalid = False
+    history_without_stalls = dataclasses.replace(history, scheduler_stalls=[])
     for check, mutated_history in build_mutations(history).items():
         violations = list(check(history))
         is_detected = len(list(check(mutated_history))) > len(violations)
         print(f"{check.__name__}: {len(violations)} violations; detects mutation: {is_detected}")
         for violation in violations[:5]:
             print(f"    {violation}")
+        undecided = sorted(set(check(history_without_stalls)) - set(violations))
+        for message in undecided[:5]:
+            print(f"    INVALID, overlaps a stall of this tool: {message}")
+        is_invalid |= bool(undecided)
         has_violation |= bool(violations)
         has_missed_mutation |= has_all_faults and not is_detected
-    return 1 if has_violation else 2 if has_missed_mutation else 0
+    return 1 if has_violation else 3 if is_invalid else 2 if has_missed_mutation else 0
 
 
 def main() -> int:

@@ -24,4 +24,4 @@ the unsynced 512-byte sectors, and either file length. Over 400 such power losse
 batches, and the interrupted batch whole or not at all. redb's default one-phase commit with checksums is therefore
 enough, and we did not measure its two-phase commit. Another 400 interrupt batches that start with a [compaction](storage-growth.md).
 
-The third, fourth and sixth rows of the table come from reasoning about the kernel, and have no test.
+The third and fourth rows of the table come from reasoning about the kernel, and have no test.

@@ -6,7 +6,7 @@
   and shares no code with the product. Its seed repeats the operations and faults, but not their exact timing.
 - **Test:** `testing/processes/cases/clients/random-faults.py`. Six headsets talk through about 22 operations, each with one or two kills,
   pauses or cuts. CI runs four seeds, of 90 to 105 s each.
-- **Result:** no violation in 22 seeds, about 760 operations, at load averages up to 115 on 32 cores.
+- **Result:** no violation in 22 seeds, over 700 operations, at load averages up to 115 on 32 cores.
 
 Each check has failed. Except in the first row, a wrapper around the program added the defect.
 

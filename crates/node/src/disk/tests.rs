@@ -171,6 +171,21 @@ fn stale_disk_is_not_current_even_after_more_writes() {
 }
 
 #[test]
+fn starts_after_a_crash_while_the_database_was_created() {
+    let complete = Directories::with_one_batch();
+    let bytes = fs::read(complete.data.path().join(DATABASE_FILE_NAME)).unwrap();
+    for partial_file in [&[], &bytes[..100], &bytes[..4096], &[0; 8192]] {
+        let directories = Directories { data: tempdir().unwrap(), runtime: tempdir().unwrap() };
+        let path = directories.data.path().join(DATABASE_FILE_NAME).with_extension("new");
+        fs::write(&path, partial_file).unwrap();
+        assert!(!directories.open_disk().unwrap().1.is_damaged);
+        assert!(!path.exists(), "the database was not created as {path:?}");
+        directories.write_batch(&create_batch(1, vec![1]));
+        assert!(directories.is_current());
+    }
+}
+
+#[test]
 fn empty_disk_is_not_current() {
     let directories = Directories::with_one_batch();
     fs::remove_dir_all(&directories.data).unwrap();

@@ -72,6 +72,8 @@ pub struct Link {
     /// The time that a byte from the server takes of the line, and when that line's queue is empty.
     pub byte_duration: Duration,
     pub drained_at: LocalTime,
+    /// Adds [`draw_wifi_delay`], which reorders datagrams.
+    pub has_jitter: bool,
     random: SmallRng,
     /// Source, destination and payload, by arrival time and a random tie-breaker.
     in_flight: BTreeMap<(LocalTime, u64), (SocketAddr, SocketAddr, Vec<u8>)>,
@@ -92,6 +94,7 @@ impl Link {
             queueing_delay: Duration::ZERO,
             byte_duration: Duration::ZERO,
             drained_at: now,
+            has_jitter: true,
             random: SmallRng::seed_from_u64(1),
             in_flight: BTreeMap::new(),
         }
@@ -180,7 +183,8 @@ impl Link {
             while let Some(transmit) = end.transport.poll_transmit(self.now, &mut buffer) {
                 assert!(buffer[0] >= 0x40, "a QUIC datagram must not look like voice");
                 if !self.random.random_bool(self.loss_probability) {
-                    let mut delay = self.queueing_delay + draw_wifi_delay(&mut self.random);
+                    let jitter = draw_wifi_delay(&mut self.random) * u32::from(self.has_jitter);
+                    let mut delay = self.queueing_delay + jitter;
                     if end.address == server_address {
                         self.drained_at = self.drained_at.max(self.now)
                             + self.byte_duration * transmit.length as u32;

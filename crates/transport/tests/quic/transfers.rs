@@ -46,6 +46,14 @@ fn a_transfer_keeps_the_queue_of_a_slow_line_short_and_delays_no_small_message()
 }
 
 #[test]
+fn a_transfer_uses_a_fast_line_with_no_jitter() {
+    let mut link = connect_over_line(Link::with_client(CONTROL), 1000);
+    (link.has_jitter, link.queueing_delay) = (false, Duration::from_millis(15));
+    let expected = start_transfer(&mut link, 20_000_000);
+    assert!(measure_transfer(&mut link, &expected) < Duration::from_secs(8));
+}
+
+#[test]
 fn a_transfer_uses_a_fast_line() {
     // With this link's reordering, the congestion window limits 20 MB to about 10 s, paced or not.
     for (size, max_duration_ms) in [(300_000, 500), (20_000_000, 11_500)] {

@@ -7,6 +7,9 @@
 **Fix.** The administration log marks such a restore. Timelines, exports and `explain` drop the records from before it, so that
 time is a hole, with a warning.
 
+An independent test of this fix found the converse: speech after that restore was misattributed once this cluster's backup was restored.
+Those lineages are dropped too.
+
 **Cost.** Those recordings can be read again only after a backup of this cluster is restored. A restore that 0.2.0 applied has no mark.
 The case with `--require-speech` is an expected failure: a state holds one audit log, and that needs two.
 

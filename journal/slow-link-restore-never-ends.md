@@ -8,6 +8,9 @@ closed the connection after 5 s.
 **Fix.** The probe's limit grows with the body, up to a third of the timeout; a node whose response is arriving counts as alive;
 and the ping may take the whole timeout.
 
-**Cost.** A node that pauses during a large upload is left later, and one that pauses during a download only at the timeout.
+**Cost.** A node that pauses during a large upload is left later.
+
+**Regression.** At first, any response that had begun counted as alive, so a download from a node that lost power never moved on. An independent test of
+this fix found that (`download-does-not-fail-over`). Bytes must now keep arriving.
 
 **Test.** `reports/slow-link-restore-never-ends` in `testing/processes`.

@@ -2,7 +2,7 @@
 
 use quayvox_protocol::recording::{Evidence, RunBuilder};
 use quayvox_routing::NodeId;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// About 10 s of 100 talkers. A later copy of a frame is stored again, and removed by its reader.
 const GENERATION_SIZE: usize = 50_000;
@@ -14,6 +14,8 @@ pub(crate) struct Intake {
     evidence: Evidence,
     /// The talker, stream, sequence and presence of a payload of recent frames; newest first.
     seen_frames: [FxHashSet<(u32, u32, u32, bool)>; 2],
+    /// The end of the last coverage from each relay, which sends its backlog in order.
+    pub covered_until_ms: FxHashMap<NodeId, i64>,
 }
 
 impl Intake {
@@ -44,6 +46,7 @@ impl Intake {
                 .chain(coverage.revisions.iter_mut().map(|record| &mut record.since_ms))
                 .chain([&mut coverage.from_ms, &mut coverage.until_ms])
                 .for_each(convert_time);
+            self.covered_until_ms.insert(relay, coverage.until_ms);
         }
         evidence.receipts.retain(|receipt| {
             receipt.span.is_valid()

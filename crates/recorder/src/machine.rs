@@ -12,12 +12,12 @@ use quayvox_protocol::recording::{
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
-use quayvox_routing::{NodeId, Topology};
+use quayvox_routing::{Node, NodeId, Topology};
 
 use crate::cluster_time::ClusterTime;
 use crate::intake::Intake;
-use crate::partner::{PartnerLink, iter_sending_relays};
-use crate::store::BackfillProgress;
+use crate::partner::{PartnerLink, collect_recorded_sites, iter_partners, iter_sending_relays};
+use crate::store::{BackfillProgress, ReceivedPage};
 
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A write that takes longer counts as failed.
@@ -38,7 +38,7 @@ pub enum Job {
         /// Control nodes have confirmed `time_ms`, so it is safe to delete by.
         removes_expired: bool,
         /// Only with a confirmed `time_ms`.
-        backfill_page: Option<BackfillPage>,
+        backfill_page: Option<ReceivedPage>,
     },
     Query(ConnectionId, Query),
     ReadBackfillPage(ConnectionId, i64),
@@ -92,9 +92,9 @@ pub struct Recorder {
     has_found_damage: bool,
     partner: PartnerLink,
     /// Waits for the next write.
-    backfill_page: Option<BackfillPage>,
-    /// The partner is known to have records that this recorder lacked.
-    has_backfill_source: bool,
+    backfill_page: Option<ReceivedPage>,
+    /// From then on, an unfinished backfill is reported. That of a new cluster ends sooner.
+    backfill_reported_at: LocalTime,
     jobs: VecDeque<Job>,
     commands: VecDeque<TransportCommand>,
 }
@@ -116,7 +116,7 @@ impl Recorder {
             has_found_damage: false,
             partner: PartnerLink::default(),
             backfill_page: None,
-            has_backfill_source: false,
+            backfill_reported_at: now + RELAY_TIMEOUT,
             jobs: VecDeque::new(),
             commands: VecDeque::new(),
         }
@@ -140,7 +140,7 @@ impl Recorder {
     }
 
     pub fn get_health(&self, now: LocalTime) -> RecorderHealth {
-        let StoreHealth { write_error, is_full, is_nearly_full, free_bytes, backfill } =
+        let StoreHealth { write_error, is_full, is_nearly_full, free_bytes, .. } =
             self.store_health.clone();
         let stalled =
             self.pending_writes.front().filter(|write| now > write.started_at + WRITE_TIMEOUT);
@@ -155,7 +155,8 @@ impl Recorder {
             has_found_damage: self.has_found_damage,
             silent_relays: silent.map(|(relay, _)| relay.0).collect(),
             sent_at_micros: now.as_micros(),
-            is_backfilling: self.has_backfill_source && backfill != BackfillProgress::Complete,
+            is_backfilling: now >= self.backfill_reported_at
+                && self.find_backfill_source(&self.topology).is_some(),
         }
     }
 
@@ -205,16 +206,34 @@ impl Recorder {
         }
     }
 
+    /// Returns the partner and the end of the next page to copy.
+    fn find_backfill_source<'a>(&self, topology: &'a Topology) -> Option<(&'a Node, i64)> {
+        iter_partners(self.node, topology).find_map(|partner| {
+            Some((partner, self.store_health.backfill.get_position(partner.id)?))
+        })
+    }
+
+    /// Returns whether a relay of each recorded site has delivered its backlog up to `until_ms`.
+    fn has_received_backlogs(&self, now: LocalTime, until_ms: i64) -> bool {
+        let until_ms = until_ms.min(self.time.get_time_ms(now) - WRITE_INTERVAL.as_millis() as i64);
+        collect_recorded_sites(self.node, &self.topology).into_iter().all(|site| {
+            iter_sending_relays(self.node, &self.topology).any(|relay| {
+                relay.site == site && self.intake.covered_until_ms.get(&relay.id) >= Some(&until_ms)
+            })
+        })
+    }
+
     /// Older records never take the disk space that new ones need.
     fn request_backfill_page(&mut self) {
         let health = &self.store_health;
-        if let BackfillProgress::MissingBefore(until_ms) = health.backfill
+        if health.backfill != BackfillProgress::Complete
+            && let Some((partner, until_ms)) = self.find_backfill_source(&self.topology)
             && health.write_error.is_none()
             && !health.is_nearly_full
             && self.time.is_confirmed()
         {
             let is_open = |connection: &ConnectionId| self.peers.contains_key(connection);
-            let command = self.partner.request_page((self.node, &self.topology), until_ms, is_open);
+            let command = self.partner.request_page(partner, until_ms, is_open);
             self.commands.extend(command);
         }
     }
@@ -260,16 +279,23 @@ impl Recorder {
             (Identity::Control(_), Ok(ToRecorder::Query(query))) => {
                 self.accept_query(now, connection, query)
             }
-            (Identity::Recorder(_), _) if self.partner.is_connection(connection) => {
+            (Identity::Recorder(source), _) if self.partner.is_connection(connection) => {
                 if let Ok(FromRecorder::BackfillPage(page)) = FromRecorder::decode(message) {
-                    self.has_backfill_source |= page.from_ms.is_some();
-                    self.backfill_page = Some(page);
+                    if page.from_ms.is_some() {
+                        self.backfill_reported_at = now;
+                    }
+                    let is_last_source = iter_partners(self.node, &self.topology)
+                        .all(|partner| partner.id <= source);
+                    self.backfill_page = Some(ReceivedPage { page, source, is_last_source });
                     self.start_write(now);
                 }
             }
             (Identity::Recorder(_), Ok(ToRecorder::BackfillRequest(until_ms))) => {
+                let is_repeat =
+                    |peer: &mut Peer| peer.requested_until_ms.replace(until_ms) == Some(until_ms);
                 if self.pending_query_count == MAX_PENDING_QUERY_COUNT
-                    || peer.requested_until_ms.replace(until_ms) == Some(until_ms)
+                    || !self.has_received_backlogs(now, until_ms)
+                    || self.peers.get_mut(&connection).is_some_and(is_repeat)
                 {
                     return self
                         .send_message(connection, FromRecorder::Health(self.get_health(now)));

@@ -3,24 +3,24 @@
 use std::collections::BTreeSet;
 
 use quayvox_protocol::recording::ToRecorder;
-use quayvox_protocol::transport::{ConnectionId, TransportCommand, TransportEvent};
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
 use quayvox_routing::{Node, NodeId, Role, SiteId, Topology};
 
 #[derive(Default)]
 pub(crate) struct PartnerLink {
     is_dialling: bool,
-    connection: Option<ConnectionId>,
+    connection: Option<(ConnectionId, Identity)>,
 }
 
 impl PartnerLink {
     pub fn is_connection(&self, connection: ConnectionId) -> bool {
-        self.connection == Some(connection)
+        self.connection.is_some_and(|(own, _)| own == connection)
     }
 
     pub fn handle_transport(&mut self, event: &TransportEvent) {
         match *event {
-            TransportEvent::Connected { connection, is_initiator: true, .. } => {
-                *self = Self { is_dialling: false, connection: Some(connection) }
+            TransportEvent::Connected { connection, peer, is_initiator: true, .. } => {
+                *self = Self { is_dialling: false, connection: Some((connection, peer)) }
             }
             TransportEvent::ConnectFailed { .. } => self.is_dialling = false,
             _ => {}
@@ -30,22 +30,25 @@ impl PartnerLink {
     /// Returns the request for the page before `until_ms`, or the command that dials the partner.
     pub fn request_page(
         &mut self,
-        (node, topology): (NodeId, &Topology),
+        partner: &Node,
         until_ms: i64,
         is_open: impl Fn(&ConnectionId) -> bool,
     ) -> Option<TransportCommand> {
-        if let Some(connection) = self.connection.filter(is_open) {
+        if let Some((connection, peer)) = self.connection.filter(|(own, _)| is_open(own)) {
+            if peer != partner.into() {
+                self.connection = None;
+                return Some(TransportCommand::Close { connection });
+            }
             let message = ToRecorder::BackfillRequest(until_ms).into_bytes();
             return Some(TransportCommand::Send { connection, message });
         }
-        let partner = select_partner(node, topology).filter(|_| !self.is_dialling)?;
-        self.is_dialling = true;
-        Some(TransportCommand::Connect { peer: partner.into(), address: partner.address })
+        let command = TransportCommand::Connect { peer: partner.into(), address: partner.address };
+        (!std::mem::replace(&mut self.is_dialling, true)).then_some(command)
     }
 }
 
 /// Returns the sites whose relays send to `recorder`.
-fn collect_recorded_sites(recorder: NodeId, topology: &Topology) -> BTreeSet<SiteId> {
+pub(crate) fn collect_recorded_sites(recorder: NodeId, topology: &Topology) -> BTreeSet<SiteId> {
     iter_sending_relays(recorder, topology).map(|relay| relay.site).collect()
 }
 
@@ -58,12 +61,13 @@ pub(crate) fn iter_sending_relays(
     })
 }
 
-/// Returns the oldest other recorder of the same sites.
-fn select_partner(recorder: NodeId, topology: &Topology) -> Option<&Node> {
+/// Yields the other recorders that are at the same site or record a same site, in the order of their ids.
+pub(crate) fn iter_partners(recorder: NodeId, topology: &Topology) -> impl Iterator<Item = &Node> {
+    let site = topology.nodes.get(&recorder).map(|node| node.site);
     let sites = collect_recorded_sites(recorder, topology);
-    topology.iter_nodes(Role::Recorder).find(|other| {
+    topology.iter_nodes(Role::Recorder).filter(move |other| {
         other.id != recorder
-            && !sites.is_empty()
-            && collect_recorded_sites(other.id, topology) == sites
+            && (Some(other.site) == site
+                || !collect_recorded_sites(other.id, topology).is_disjoint(&sites))
     })
 }

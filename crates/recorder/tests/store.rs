@@ -5,7 +5,7 @@ use quayvox_node::Credentials;
 use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_protocol::recording::*;
 use quayvox_protocol::transport::Identity;
-use quayvox_recorder::store::{BackfillProgress, SegmentKeys, Store};
+use quayvox_recorder::store::{ReceivedPage, SegmentKeys, Store};
 use quayvox_routing::{NodeId, SiteId};
 
 /// The start of an hour.
@@ -239,10 +239,14 @@ fn the_deletion_of_the_newest_file_is_reported_after_a_restart() {
 /// Copies one page at `time_ms`, and returns whether one was missing.
 fn copy_page(source: &Store, target: &mut Store, time_ms: i64) -> bool {
     let progress = target.write_evidence(Evidence::default(), time_ms).backfill;
-    let BackfillProgress::MissingBefore(until_ms) = progress else { return false };
+    let Some(until_ms) = progress.get_position(NodeId(1)) else { return false };
     // A page can arrive again after a reconnection.
     for _ in 0..2 {
-        target.queue_backfill_page(source.read_backfill_page(until_ms).unwrap(), time_ms);
+        let page = source.read_backfill_page(until_ms).unwrap();
+        target.queue_backfill_page(
+            ReceivedPage { page, source: NodeId(1), is_last_source: true },
+            time_ms,
+        );
     }
     assert_eq!(target.write_evidence(Evidence::default(), time_ms).write_error, None);
     true

@@ -95,11 +95,24 @@ fn build_tls_config(config: &ClientConfig) -> Result<rustls::ClientConfig, Confi
 impl Connection {
     /// Sends `request` once, and returns the whole body.
     pub async fn send_request(&self, request: &Request) -> Result<Bytes, RequestError> {
-        self.read_body(self.open_response(request).await?).await
+        self.read_body(self.open_response(request).await?, || {}).await
     }
 
-    pub async fn read_body(&self, response: reqwest::Response) -> Result<Bytes, RequestError> {
-        response.bytes().await.map_err(|error| self.classify_error(&error))
+    /// Calls `record_progress` at the start, and after each chunk.
+    pub async fn read_body(
+        &self,
+        mut response: reqwest::Response,
+        record_progress: impl Fn(),
+    ) -> Result<Bytes, RequestError> {
+        let mut body = Vec::new();
+        record_progress();
+        while let Some(chunk) =
+            response.chunk().await.map_err(|error| self.classify_error(&error))?
+        {
+            record_progress();
+            body.extend_from_slice(&chunk);
+        }
+        Ok(body.into())
     }
 
     /// Sends `request` once. `Refused` means that this attempt never applies.
@@ -122,7 +135,7 @@ impl Connection {
         if status.is_success() {
             return Ok(response);
         }
-        let body = self.read_body(response).await?;
+        let body = self.read_body(response, || {}).await?;
         Err(match serde_json::from_slice::<ApiError>(&body) {
             Ok(error) if error.code == ErrorCode::Refused => RequestError::Refused(error.message),
             Ok(error) if error.code == ErrorCode::Unknown => RequestError::Unknown(error.message),

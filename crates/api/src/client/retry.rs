@@ -3,7 +3,7 @@
 //! A write is reported as refused only if every attempt is known never to apply. After an attempt
 //! with an unknown outcome, only the committed result of the request's key ends the uncertainty.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,7 +47,7 @@ impl Client {
         let mut refusal_deadline = start + self.timeout * 3 / 8;
         let is_write = request.kind == RequestKind::Write;
         let mut proof_needed_at = None;
-        let is_downloading = &AtomicBool::new(false);
+        let download_deadline = &Mutex::new(start);
         let mut attempts = FuturesUnordered::new();
         let mut pending_indexes = Vec::new();
         let mut unknown_reason = None;
@@ -59,7 +59,7 @@ impl Client {
             let next_index = async {
                 if let Some(&index) = pending_indexes.last() {
                     sleep(delay).await;
-                    self.wait_for_silence(index, request, is_downloading).await;
+                    self.wait_for_silence(index, request, download_deadline).await;
                 } else if !delay.is_zero() {
                     sleep(delay).await;
                 } else if let Some(index) = self.get_preferred_index() {
@@ -70,46 +70,46 @@ impl Client {
                     .await
             };
             tokio::select! {
-                biased;
-                Some((index, result)) = attempts.next() => {
-                    pending_indexes.retain(|&pending_index| pending_index != index);
-                    let has_answered = matches!(result, Ok(_) | Err(RequestError::Invalid(_)));
-                    self.set_preferred_index(has_answered.then_some(index));
-                    let may_apply = is_write && (unknown_reason.is_some() || !attempts.is_empty());
-                    match result {
-                        Err(RequestError::Invalid(error)) if may_apply && !error.committed => {
-                            refusal_reason = error.message;
-                        }
-                        Err(RequestError::Unknown(reason)) if is_write => {
-                            unknown_reason = Some(reason);
-                        }
-                        Err(RequestError::Unknown(reason) | RequestError::Refused(reason)) => {
-                            refusal_reason = reason;
-                            // A node waits 1.4 s for an election. A second node must prove that it
-                            // will not wait too.
-                            if proof_needed_at.replace(start + self.timeout * 3 / 10).is_none() {
-                                refusal_deadline = refusal_deadline.max(Instant::now() + self.timeout / 16).min(start + self.timeout);
-                            }
-                        }
-                        Ok(_) | Err(RequestError::Invalid(_)) => return result,
-                    }
-                    delay = RETRY_DELAY;
-                }
-                () = sleep_until(deadline) => break,
-                index = next_index => {
-                    pending_indexes.push(index);
-                    let connection = &self.connections[index];
-                    let attempt = async move {
-                        let response = connection.open_response(request).await?;
-                        is_downloading.store(true, Ordering::Relaxed);
-                        let body = connection.read_body(response).await;
-                        is_downloading.store(false, Ordering::Relaxed);
-                        body
-                    };
-                    attempts.push(async move { (index, attempt.await) });
-                    delay = LIVENESS_TIMEOUT;
-                }
-            }
+                           biased;
+                           Some((index, result)) = attempts.next() => {
+                               pending_indexes.retain(|&pending_index| pending_index != index);
+                               let has_answered = matches!(result, Ok(_) | Err(RequestError::Invalid(_)));
+                               self.set_preferred_index(has_answered.then_some(index));
+                               let may_apply = is_write && (unknown_reason.is_some() || !attempts.is_empty());
+                               match result {
+                                   Err(RequestError::Invalid(error)) if may_apply && !error.committed => {
+                                       refusal_reason = error.message;
+                                   }
+                                   Err(RequestError::Unknown(reason)) if is_write => {
+                                       unknown_reason = Some(reason);
+                                   }
+                                   Err(RequestError::Unknown(reason) | RequestError::Refused(reason)) => {
+                                       refusal_reason = reason;
+                                       // A node waits 1.4 s for an election. A second node must prove that it
+                                       // will not wait too.
+                                       if proof_needed_at.replace(start + self.timeout * 3 / 10).is_none() {
+                                           refusal_deadline = refusal_deadline.max(Instant::now() + self.timeout / 16).min(start + self.timeout);
+                                       }
+                                   }
+                                   Ok(_) | Err(RequestError::Invalid(_)) => return result,
+                               }
+                               delay = RETRY_DELAY;
+                           }
+                           () = sleep_until(deadline) => break,
+                           index = next_index => {
+                               pending_indexes.push(index);
+                               let connection = &self.connections[index];
+                               let attempt = async move {
+                                   let response = connection.open_response(request).await?;
+                                   let extend_deadline = || {
+            *download_deadline.lock().expect("no panic while locked") = Instant::now() + self.timeout / 12;
+            };
+            connection.read_body(response, extend_deadline).await
+                               };
+                               attempts.push(async move { (index, attempt.await) });
+                               delay = LIVENESS_TIMEOUT;
+                           }
+                       }
         }
         self.set_preferred_index(None);
         if !attempts.is_empty() {
@@ -165,13 +165,19 @@ impl Client {
     }
 
     /// Returns once node `index`, which has an open attempt of `request`, misses a probe. A
-    /// responsive node answers by itself, so a second attempt would only delay a refusal.
-    async fn wait_for_silence(&self, index: usize, request: &Request, is_downloading: &AtomicBool) {
+    /// responsive node answers by itself, so a second attempt would only delay a refusal. A probe
+    /// waits behind a response too, so each part of one extends `download_deadline`.
+    async fn wait_for_silence(
+        &self,
+        index: usize,
+        request: &Request,
+        download_deadline: &Mutex<Instant>,
+    ) {
         let body_size = request.body.as_ref().map_or(0, |(_, body)| body.len());
         let upload_duration = Duration::from_secs_f64(body_size as f64 / MIN_UPLOAD_BYTES_PER_S);
         let limit = LIVENESS_TIMEOUT + upload_duration.min(self.timeout / 3);
         while matches!(timeout(limit, self.probe_health(index)).await, Ok(Ok(Some(_))))
-            || is_downloading.load(Ordering::Relaxed)
+            || Instant::now() < *download_deadline.lock().expect("no panic while locked")
         {
             sleep(LIVENESS_TIMEOUT).await;
         }

@@ -48,7 +48,11 @@ impl PairEvidence {
             let mut answers = recorders
                 .collect_answers(topology, window.build_query(state, ids), QUERY_TIMEOUT)
                 .await?;
-            super::route_history::drop_foreign_records(state, time_ms, &mut answers);
+            super::route_history::drop_foreign_records(
+                state,
+                &(time_ms..time_ms + 1),
+                &mut answers,
+            );
             HttpResult::Ok((window, answers))
         };
         let (mut window, mut answers) = fetch_window(logged).await?;

@@ -1,6 +1,7 @@
 //! The routes of one channel over an interval, from the audit log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use quayvox_control::AuditRecord;
@@ -86,26 +87,45 @@ fn collect_lineage_origins(state: &NodeState) -> BTreeMap<Lineage, Lineage> {
     origins
 }
 
-/// Drops the records from before the restore of another cluster's backup, in whose audit log their
-/// ids denote other channels and users.
-pub fn drop_foreign_records(state: &NodeState, from_ms: i64, answers: &mut Answers) {
-    let restores = state.iter_restores().filter(|restore| state.is_foreign_restore(restore.0));
-    let Some((revision, time_ms)) = restores.last() else { return };
-    let evidence = &mut answers.evidence;
-    evidence.runs.retain(|run| run.span.time_ms >= time_ms);
-    evidence.receipts.retain(|receipt| receipt.span.time_ms >= time_ms);
-    evidence.alarms.retain(|alarm| alarm.time_ms >= time_ms);
-    evidence.coverage.retain(|coverage| coverage.until_ms > time_ms);
-    for coverage in &mut evidence.coverage {
-        coverage.from_ms = coverage.from_ms.max(time_ms);
+/// Returns the lineages and times whose audit log was replaced, because of the restore of another
+/// cluster's backup at `foreign`.
+fn find_replaced_history(state: &NodeState, foreign: Revision) -> Option<(Range<u32>, Interval)> {
+    let (next, next_ms) = state.iter_restores().find(|restore| restore.0 >= foreign)?;
+    if next == foreign {
+        return Some((0..next.lineage.0, i64::MIN..next_ms));
     }
-    answers.warnings.extend((from_ms < time_ms).then(|| {
-        format!(
-            "Version {} restored another cluster's backup. Earlier recordings can be read only after \
-             a backup of this cluster is restored.",
-            revision.version
-        )
-    }));
+    // The log lacks `foreign` either because it was trimmed, or because `next` replaced it again.
+    let is_trimmed =
+        state.audit.iter_from(foreign).next().is_some_and(|record| record.get_revision() < next);
+    let foreign_ms = state.find_restore_record(foreign)?.time_ms;
+    (!is_trimmed).then_some((foreign.lineage.0..next.lineage.0, foreign_ms..next_ms))
+}
+
+/// Drops the records whose ids denote other channels and users in the present audit log.
+pub fn drop_foreign_records(state: &NodeState, interval: &Interval, answers: &mut Answers) {
+    let restores = state.snapshot.recovery.replaced_revisions.keys().copied();
+    for revision in restores.filter(|revision| state.is_foreign_restore(*revision)) {
+        let Some((lineages, times)) = find_replaced_history(state, revision) else { continue };
+        let evidence = &mut answers.evidence;
+        evidence.runs.retain(|run| !lineages.contains(&run.span.source.lineage));
+        evidence.receipts.retain(|receipt| !lineages.contains(&receipt.span.source.lineage));
+        evidence.alarms.retain(|alarm| !times.contains(&alarm.time_ms));
+        for coverage in std::mem::take(&mut evidence.coverage) {
+            let before =
+                Coverage { until_ms: coverage.until_ms.min(times.start), ..coverage.clone() };
+            let after = Coverage { from_ms: coverage.from_ms.max(times.end), ..coverage };
+            evidence
+                .coverage
+                .extend([before, after].into_iter().filter(|part| part.from_ms <= part.until_ms));
+        }
+        answers.warnings.extend(intersect_intervals(&times, interval).map(|_| {
+            format!(
+                "Version {} restored another cluster's backup. Some of these recordings can be read \
+                 only after a backup with the audit log of their time is restored.",
+                revision.version
+            )
+        }));
+    }
 }
 
 /// An interval in which the channel, its patch and the topology did not change.

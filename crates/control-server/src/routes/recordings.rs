@@ -147,7 +147,7 @@ async fn fetch_incident(
         selection.includes_payloads = includes_audio;
         let mut answers =
             caller.server.recorders.collect_answers(topology, selection, QUERY_TIMEOUT).await?;
-        drop_foreign_records(&state, interval.start, &mut answers);
+        drop_foreign_records(&state, &interval, &mut answers);
         block_in_place(|| history.update_relay_epochs(&state, &answers.evidence.coverage));
         HttpResult::Ok(answers)
     };

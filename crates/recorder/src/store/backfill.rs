@@ -6,6 +6,7 @@ use std::path::Path;
 
 use quayvox_node::files::{parse_file, write_private_file};
 use quayvox_protocol::recording::{BackfillPage, Evidence};
+use quayvox_routing::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{MINUTE_MS, list_hours, list_segments};
@@ -20,13 +21,20 @@ const PAGE_MS: i64 = 30_000;
 pub enum BackfillProgress {
     /// No relay has sent to this directory yet.
     Unstarted,
-    /// Records before this time, in Unix milliseconds, may be missing.
-    MissingBefore(i64),
+    /// The records before `start_ms` are copied from each partner, in the order of their ids.
+    /// Those before `until_ms` remain for `source`, and all of them for greater ids.
+    Copying { start_ms: i64, source: u32, until_ms: i64 },
     #[default]
     Complete,
 }
 
 impl BackfillProgress {
+    /// Returns the end of the next page to copy from `partner`.
+    pub fn get_position(self, partner: NodeId) -> Option<i64> {
+        let Self::Copying { start_ms, source, until_ms } = self else { return None };
+        (partner.0 >= source).then_some(if partner.0 == source { until_ms } else { start_ms })
+    }
+
     pub(super) fn read_file(directory: &Path) -> Self {
         let path = directory.join(PROGRESS_NAME);
         if !path.exists() {
@@ -42,6 +50,12 @@ impl BackfillProgress {
         write_private_file(&directory.join(PROGRESS_NAME), &serde_json::to_vec(&self)?)
             .map_err(io::Error::other)
     }
+}
+
+pub struct ReceivedPage {
+    pub page: BackfillPage,
+    pub source: NodeId,
+    pub is_last_source: bool,
 }
 
 impl Store {
@@ -73,19 +87,24 @@ impl Store {
         Ok(page)
     }
 
-    /// Leaves the records of `page` to the next write, unless it is not the next page. `time_ms`
+    /// Leaves the records of a page to the next write, unless it is not the next page. `time_ms`
     /// must be confirmed.
-    pub fn queue_backfill_page(&mut self, page: BackfillPage, time_ms: i64) {
-        if self.backfill != BackfillProgress::MissingBefore(page.until_ms) {
+    pub fn queue_backfill_page(&mut self, received: ReceivedPage, time_ms: i64) {
+        let ReceivedPage { page, source, is_last_source } = received;
+        let BackfillProgress::Copying { start_ms, .. } = self.backfill else { return };
+        if self.backfill.get_position(source) != Some(page.until_ms) {
             return;
         }
         let retained = time_ms - self.retention_ms..page.until_ms;
         self.backfill = match page.from_ms.filter(|from_ms| retained.contains(from_ms)) {
             Some(from_ms) => {
                 self.queue_evidence(page.evidence);
-                BackfillProgress::MissingBefore(from_ms)
+                BackfillProgress::Copying { start_ms, source: source.0, until_ms: from_ms }
             }
-            None => BackfillProgress::Complete,
+            None if is_last_source => BackfillProgress::Complete,
+            None => {
+                BackfillProgress::Copying { start_ms, source: source.0 + 1, until_ms: start_ms }
+            }
         };
     }
 
@@ -94,7 +113,8 @@ impl Store {
         if self.backfill == BackfillProgress::Unstarted
             && let Some(until_ms) = evidence.coverage.iter().map(|coverage| coverage.until_ms).max()
         {
-            self.backfill = BackfillProgress::MissingBefore(until_ms.max(self.time_ms));
+            let start_ms = until_ms.max(self.time_ms);
+            self.backfill = BackfillProgress::Copying { start_ms, source: 0, until_ms: start_ms };
         }
     }
 

@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-pub use backfill::BackfillProgress;
+pub use backfill::{BackfillProgress, ReceivedPage};
 pub use keys::SegmentKeys;
 use prost::Message;
 use quayvox_node::config::RecorderSection;

@@ -20,3 +20,6 @@ needs the new badge. While it is cut off from the control group, it cannot know 
 
 **Test.** `a_badge_that_was_replaced_during_an_outage_does_not_keep_its_holders_routes` and
 `a_reading_of_a_replaced_badge_locks_the_unit_after_a_restart_too` in `crates/headset/tests/engine/pooled_devices.rs`.
+
+**Incomplete at first.** A review found that a badge which was read before the first view needed no check.
+`a_replaced_badge_that_is_read_before_the_first_view_locks_the_unit` shows it.

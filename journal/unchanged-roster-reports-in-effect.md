@@ -5,8 +5,11 @@ unrelated change, the same command exited with 0. It also ignored `--expected-ve
 
 **Cause.** A roster that changes nothing returned the current version, whose effect `ctl` then awaited.
 
-**Fix.** If a listed user's headset lags, it returns the newest change to a listed user that is not in effect. It also checks
+**Fix.** If a listed user's headset lags, it returns the newest change to a listed user that is not in effect,
+as `lagging_version`. It also checks
 `expected_version`.
+
+**Failed attempt.** Returning that change as `version` gave a repeated key another result, which a review found.
 
 **Cost.** Each check may replay the audit log, so it covers the eight newest of the listed users' last changes, and `--wait`
 follows one.

@@ -134,7 +134,8 @@ impl Controls {
     }
 
     fn select_next_channel(&mut self, engine: &mut Headset, now: LocalTime) -> anyhow::Result<()> {
-        let current = engine.get_status(now).talk_channel;
+        let current = (engine.get_status(now).talk_channel)
+            .map(|channel| engine.find_selected_channel().unwrap_or(channel));
         let channels = iter_selectable_channels(get_view(engine)?).map(|channel| channel.id);
         let next = channels.min_by_key(|channel| (Some(*channel) <= current, *channel));
         self.select_channel(engine, next.context("the user has no speak right")?)

@@ -231,7 +231,8 @@ def test_state_counts_follow_the_site_filter(console: Console, talker: Headset) 
 def test_add_buttons_are_in_view(console: Console) -> None:
     for width in [1366, 1024, 390]:
         console.page.set_viewport_size({"width": width, "height": 768})
-        expect(console.page.get_by_role("button", name="Add channel")).to_be_in_viewport(ratio=0.9)
+        for name in ["Add user", "Add channel"]:
+            expect(console.page.get_by_role("button", name=name)).to_be_in_viewport(ratio=0.9)
 
 
 def test_another_sites_channel_is_named_as_forbidden(

@@ -1,11 +1,11 @@
 """Who hears whom, for past times, with real headsets and a recorder."""
 
 import time
-from datetime import datetime
+from datetime import UTC, datetime
 
 import pytest
-from console_page import Console, format_local_time
-from local_cluster import Cluster, wait_until
+from console_page import TIME_ZONE, Console, format_local_time
+from local_cluster import Cluster, run_cluster, wait_until
 from playwright.sync_api import Locator, expect
 from test_incidents import RECORD_PEAKS, burst_time, show_timeline  # noqa: F401
 
@@ -57,14 +57,7 @@ def test_each_offline_user_is_named(console, crew):
     unix_s = int(time.time()) + 1
     wait_until(lambda: time.time() >= unix_s)
     form = explain_route(console, crew.talker, crew.listener, unix_s)
-
-    def fetch_reasons() -> str:
-        with console.page.expect_response("**/v1/explain*") as response:
-            form.get_by_role("button", name="Explain", exact=True).click()
-        return response.value.text()
-
-    # The records of `unix_s` must arrive from every relay.
-    wait_until(lambda: "was offline" in fetch_reasons())
+    wait_for_reason(console, form, "was offline")
     for user in [crew.talker, crew.listener]:
         expect(form).to_contain_text(f"{user}'s headset was offline")
 
@@ -86,3 +79,57 @@ def test_play_all_skips_the_time_before_the_channel(console, crew, request):
     timeline = show_timeline(console, crew.channel, started_at - 605)
     timeline.get_by_role("button", name="Play all").click()
     assert wait_until(lambda: console.page.evaluate("peaks"))[0] > 0.05
+
+
+def wait_for_reason(console: Console, form: Locator, text: str) -> None:
+    """Repeats the query, because records reach the recorder with a delay."""
+
+    def fetch_reasons() -> str:
+        with console.page.expect_response("**/v1/explain*") as response:
+            form.get_by_role("button", name="Explain", exact=True).click()
+        return response.value.text()
+
+    wait_until(lambda: text in fetch_reasons())
+
+
+def test_speech_in_a_call_is_not_denied(console, cluster, crew, outsider, talker, listener):
+    cluster.run_ctl("channel", "update", crew.channel, "--recorded=true")
+    talker.send_command(f"call {outsider}")
+    wait_until(lambda: talker.find_events("call_changed"))
+    talker.send_command("press")
+    time.sleep(2)
+    expect(explain_route(console, crew.talker, crew.listener, time.time())).to_contain_text(
+        "a call"
+    )
+
+
+def test_move_of_the_listener_is_given_with_the_missed_burst(
+    console, cluster, crew, outsider, request
+):
+    cluster.run_ctl("join", crew.talker, crew.other_channel, "--listen-only")
+    for command in ["join", "leave"]:
+        cluster.run_ctl(command, outsider, crew.channel)
+    form = explain_route(console, crew.talker, outsider, request.getfixturevalue("burst_time"))
+    expect(form).to_contain_text(f"spoke in {crew.channel}, which was not routed")
+    expect(form).to_contain_text(f"from routed in {crew.channel} to not routed")
+
+
+def test_offline_listener_is_named_after_a_restart_of_the_cluster(browser, tmp_path):
+    directory = tmp_path / "cluster"
+    with run_cluster(directory, "--control-nodes=1", "--recorders=1") as cluster:
+        (path := tmp_path / "roster.csv").write_text("Name;Channel\nAnna;Crane\nBo;Crane")
+        cluster.run_ctl("roster", "apply", str(path), "--create-users", "--create-channels")
+        with cluster.run_headset("Anna"):
+            unix_s = int(time.time()) + 1
+            wait_until(lambda: time.time() >= unix_s)
+            option = f"--at={datetime.fromtimestamp(unix_s, UTC).isoformat()}"
+            wait_until(
+                lambda: "offline" in cluster.capture_ctl_output("explain", "Anna", "Bo", option)
+            )
+    with (
+        run_cluster(directory) as cluster,
+        browser.new_page(ignore_https_errors=True, timezone_id=TIME_ZONE) as page,
+    ):
+        page.goto(f"{cluster.url}/#token={cluster.token}")
+        form = explain_route(Console(page), "Anna", "Bo", unix_s)
+        wait_for_reason(Console(page), form, "Bo's headset was offline")

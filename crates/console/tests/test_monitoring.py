@@ -69,3 +69,17 @@ def test_browser_is_supervised_only_on_its_talk_channel(voice, account, crew, ta
     else:
         time.sleep(OBSERVATION_DURATION_S)
     assert (count_alarms(talker, account) > previous_count) == is_selected
+
+
+def test_a_listening_browser_with_no_microphone_or_with_voice_off_is_no_risk(
+    console, open_voice, crew, safety_channel_in_use
+):
+    voice = open_voice(permissions=())
+    voice.listen_to(crew.channel)
+    card = console.find_region(crew.channel)
+    expect(card).to_contain_text("3 of 3 online")
+    time.sleep(OBSERVATION_DURATION_S)
+    expect(card).to_have_class("card")
+    voice.click_button("Turn voice off")
+    expect(card).to_contain_text("2 of 3 online")
+    expect(card).to_have_class("card")

@@ -110,3 +110,42 @@ def test_a_roster_that_changes_nothing_checks_its_expected_version(cluster, crew
     roster = f"Name;Channel\n{crew.talker};{crew.channel}".encode()
     with pytest.raises(HTTPError, match="409"):
         cluster.call_api("/v1/rosters/apply?expected_version=1", roster)
+
+
+def test_scheduled_rosters_tell_namesakes_apart(console, cluster, crew):
+    name, numbers = f"Jan {crew.suffix}", [f"{index}{crew.suffix}" for index in [51, 52, 53]]
+    cluster.apply_operations(
+        *({"op": "add_user", "name": name, "number": number} for number in numbers[:2])
+    )
+    query = urlencode({"at": format_timestamp(time.time() + 10), "create_users": "true"})
+    for channel in [crew.channel, crew.other_channel]:
+        rows = "".join(f"\n{name};{number};{channel}" for number in numbers[1:])
+        cluster.call_api(f"/v1/rosters/schedule?{query}", f"Name;Number;Channel{rows}".encode())
+    cluster.apply_operations({"op": "remove_user", "user": numbers[1]})
+    console.open_page("Rosters")
+    expect(console.find_row("applied")).to_have_count(2)
+    for row in console.find_row("applied").all():
+        expect(row.get_by_text("Skipped", exact=True)).to_have_count(1)
+        expect(row).to_contain_text("was removed")
+    assert f"({numbers[1]})" not in cluster.capture_ctl_output("user", "list")
+    assert cluster.run_ctl("user", "show", numbers[2])["channels"] == [crew.other_channel]
+
+
+def test_a_slow_download_outlasts_the_timeout_of_a_request(console):
+    console.page.evaluate("""() => {
+      const fetchResponse = fetch;
+      window.fetch = async (url, options) => {
+        if (!String(url).includes("export")) return fetchResponse(url, options);
+        let chunkCount = 0;
+        return new Response(new ReadableStream({
+          async pull(controller) {
+            await new Promise((resolve) => setTimeout(resolve, 1000));
+            options.signal.throwIfAborted();
+            controller.enqueue(new Uint8Array(1));
+            if (++chunkCount === 17) controller.close();
+          },
+        }));
+      };
+    }""")
+    console.open_page("Rosters")
+    assert len(console.download_file("Export CSV")) == 17

@@ -236,3 +236,36 @@ def test_moving_a_priority_crew_needs_a_decision(console, cluster, crew, talker,
     console.expect_change(f"to {crew.other_channel}")
     assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.other_channel]
     wait_until(lambda: talker.find_events("channel_selected")[-1]["channel"] == crew.other_channel)
+
+
+def test_moving_a_searched_crew_names_those_who_stay(console, crew):
+    console.search_board(crew.talker)
+    expect(console.page.locator(".member .name")).to_have_text([crew.talker])
+    console.click_button(crew.channel)
+    console.click_button("Move")
+    expect(console.dialog).to_contain_text(f"Not moved: {crew.listener}")
+
+
+def test_removing_a_user_with_a_badge_is_permanent(console, cluster, crew):
+    cluster.run_ctl("user", "update", crew.talker, f"--badge=R{crew.suffix}")
+    console.page.reload()
+    console.search_board(crew.suffix)
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Details")
+    console.click_button("Remove user")
+    dialog_text = console.dialog.inner_text()
+    console.click_button("Confirm")
+    console.expect_change("Remove user")
+    expect(console.page.get_by_role("button", name="Undo")).to_have_count(0)
+    assert "permanent" in dialog_text
+
+
+def test_a_move_that_the_next_one_replaces_has_no_undo(console, crew):
+    channels = [crew.channel, crew.other_channel]
+    for source, target in [channels, channels[::-1]]:
+        console.page.keyboard.press("Escape")
+        console.search_board(crew.suffix)
+        console.find_member(source, crew.talker).click()
+        console.move_selection(target)
+        console.expect_change(f"to {target}")
+    expect(console.page.get_by_role("button", name="Undo")).to_have_count(1)

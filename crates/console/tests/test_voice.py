@@ -450,3 +450,22 @@ def test_an_answer_survives_a_move_to_another_control_node(cluster, voice, crew,
     with fail_origin_node(cluster, voice):
         voice.page.get_by_role("button", name="Answer").press("Enter")
         expect(voice.talk_button).to_contain_text(crew.listener)
+
+
+def test_moving_a_crew_leaves_the_dispatchers_talk_channel(console, cluster, voice, account, crew):
+    expect(console.find_member(crew.channel, account)).to_be_visible()
+    console.click_button(crew.channel)
+    console.move_selection(crew.other_channel)
+    console.expect_change("Move")
+    assert cluster.run_ctl("user", "show", f"{account} (console)")["channels"] == [crew.channel]
+    expect(voice.talk_button).to_contain_text(crew.channel)
+
+
+def test_the_end_of_a_session_with_voice_sounds_an_alarm(cluster, voice, sound, account):
+    session = copy.copy(cluster)
+    session.token = voice.page.evaluate("sessionStorage.getItem('quayvox-token')")
+    session.fetch_bytes("/v1/session/end", {})
+    expect(voice.page.get_by_text("Your session has ended")).to_be_visible()
+    # A cue of the previous page has ended by then.
+    time.sleep(1)
+    wait_until(lambda: measure_tone(sound.record_loudspeaker(BROWSER, 0.5), 660) > HEARD_RMS)

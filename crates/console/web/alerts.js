@@ -43,7 +43,8 @@ function createAcknowledgeButton(id) {
  * @param {HTMLElement} row
  */
 export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row) {
-  const { id, user_name, site, channels, acknowledged_by } = alerts[alerts.length - 1];
+  const { id, user_name, site, acknowledged_by } = alerts[alerts.length - 1];
+  const channels = new Set(alerts.flatMap((alert) => alert.channels));
   Object.assign(row, { className: isOpen ? "banner alert" : "banner", role: isOpen ? "alert" : null });
   function dismissAlerts() {
     alerts.forEach((alert) => dismissedIds.add(alert.id));

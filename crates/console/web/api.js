@@ -2,6 +2,7 @@
 
 const TOKEN_KEY = "quayvox-token";
 const END_REASON_KEY = "quayvox-end-reason";
+const LOST_VOICE_KEY = "quayvox-lost-voice";
 const REQUEST_TIMEOUT_MS = 15_000;
 
 export class ApiError extends Error {
@@ -61,16 +62,25 @@ export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export function discardSession(reason) {
   if (!reason) sessionStorage.clear();
   else if (getToken()) sessionStorage.setItem(END_REASON_KEY, reason);
+  const hadVoice = !!(reason && linkParameters.voice);
+  if (hadVoice) sessionStorage.setItem(LOST_VOICE_KEY, "true");
   setToken("");
   if (server.origin === location.origin) location.reload();
-  else location.replace(`${server.origin}/${reason ? "#ended" : ""}`);
+  else location.replace(`${server.origin}/${reason ? "#ended" : ""}${hadVoice ? "-voice" : ""}`);
 }
 
 /** Returns, once, why the previous session of this tab ended. */
 export function takeEndReason() {
   const reason = sessionStorage.getItem(END_REASON_KEY);
   sessionStorage.removeItem(END_REASON_KEY);
-  return reason ?? (location.hash === "#ended" ? "it has expired, or was revoked" : "");
+  return reason ?? (location.hash.startsWith("#ended") ? "it has expired, or was revoked" : "");
+}
+
+/** Returns, once, whether the previous session of this tab had voice on when it expired or was revoked. */
+export function takeVoiceLoss() {
+  const hadVoice = !!sessionStorage.getItem(LOST_VOICE_KEY);
+  sessionStorage.removeItem(LOST_VOICE_KEY);
+  return hadVoice || location.hash === "#ended-voice";
 }
 
 /**
@@ -129,9 +139,27 @@ export const saveFile = (content, fileName) => {
   URL.revokeObjectURL(href);
 };
 
-/** @type {(path: string, fileName: string) => Promise<void>} */
-export const downloadFile = async (path, fileName) =>
-  saveFile(await (await sendRequest(path)).blob(), fileName);
+/**
+ * The timeout applies to each chunk, so that a large file can cross a slow line.
+ * @type {(path: string, fileName: string) => Promise<void>}
+ */
+export const downloadFile = async (path, fileName) => {
+  const controller = new AbortController();
+  const startTimer = () => setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
+  let timer = startTimer();
+  const response = await sendRequest(path, { signal: controller.signal });
+  const watchdog = new TransformStream({
+    transform(chunk, output) {
+      clearTimeout(timer);
+      timer = startTimer();
+      output.enqueue(chunk);
+    },
+  });
+  const content = await new Response(response.body?.pipeThrough(watchdog), response).blob().catch(() => {
+    throw new ApiError({ code: "unknown", message: "The download was interrupted. Try again." });
+  });
+  saveFile(content, fileName);
+};
 
 /** @type {(token: string) => Promise<typeof session>} */
 export const getPrincipal = async (token) =>

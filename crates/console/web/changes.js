@@ -264,7 +264,10 @@ async function sendAttempt(entry, mayHaveApplied = entry.state === "Outcome unkn
     // An empty change has another change's version, which must not be undone.
     const progress = is_empty ? { state: "Nothing to change" } : { state: "Acknowledged", version, lineage };
     updateEntry(entry, { ...progress, skippedNames: skipped_users });
-    if (!is_empty) followEffect(entry);
+    if (!is_empty) {
+      followEffect(entry);
+      withdrawFailingUndos(entry);
+    }
     return { isAcknowledged: true };
   } catch (cause) {
     const message = formatError(cause);
@@ -285,6 +288,31 @@ async function sendAttempt(entry, mayHaveApplied = entry.state === "Outcome unkn
     });
     return { isAcknowledged: false, rejection: needsConfirmation ? undefined : error };
   }
+}
+
+/** @type {(entry: Entry) => string[]} */
+const listUserNames = ({ request }) =>
+  /** @type {{operations?: {user?: string}[]}} */ (request?.body ?? {}).operations?.flatMap(
+    ({ user }) => user ?? [],
+  ) ?? [];
+
+/**
+ * Removes Undo from `entry` if it has no inverse, and from the previous change to one of its users if it has replaced that.
+ * @param {Entry} entry
+ */
+async function withdrawFailingUndos(entry) {
+  const [version, names] = [entry.version ?? 0, new Set(listUserNames(entry))];
+  const query = { after: version - 1, before: version + 1, max_operation_count: 1, stale: true };
+  const page = await getJson("/v1/changes", query).catch(() => undefined);
+  entry.isPermanent ||= page?.records[0]?.undoable === false;
+  const previous = entries.find(
+    (other) => other !== entry && canUndo(other) && listUserNames(other).some((name) => names.has(name)),
+  );
+  if (previous)
+    await getJson(`/v1/changes/${previous.version}/undo`).catch(
+      (error) => (previous.isPermanent = error.code === "conflict"),
+    );
+  renderEntries();
 }
 
 /**

@@ -11,6 +11,7 @@ import {
   session,
   setToken,
   takeEndReason,
+  takeVoiceLoss,
 } from "./api.js";
 import { createAttentionPane } from "./attention.js";
 import { confirmLastUndo, createChangePane } from "./changes.js";
@@ -29,6 +30,7 @@ import { schedulePoller } from "./schedules.js";
 import { subscribeTo } from "./store.js";
 import { followStream } from "./stream.js";
 import { holdPageLock } from "./suspension.js";
+import { startSessionEndAlarm } from "./voice/alarm.js";
 import { createVoiceBar, createVoicePage } from "./voice/panel.js";
 
 /** @type {Record<string, (signal: AbortSignal) => HTMLElement[]>} */
@@ -189,6 +191,7 @@ const linkToken = getLinkToken();
 if (linkToken) history.replaceState(null, "", "/");
 const initialToken = linkToken ?? getToken();
 const endReason = takeEndReason();
+if (takeVoiceLoss() && !initialToken) startSessionEndAlarm();
 if (initialToken)
   startSession(initialToken).catch((error) => showSignIn(`Not signed in. ${formatError(error)}`));
 else showSignIn(endReason && `Your session has ended: ${endReason}`);

@@ -75,6 +75,11 @@ impl Headset {
         self.transmitter.is_talking()
     }
 
+    /// Returns the channel that the user selected, even while a burst or a call uses another.
+    pub fn find_selected_channel(&self) -> Option<ChannelId> {
+        self.store.get_record().talk_selection?.find_channel(self.views.applied.as_ref()?)
+    }
+
     /// Selects the channel of the next burst, and hangs up. A burst keeps its channel, so an open
     /// microphone starts a new one.
     pub fn select_channel(&mut self, channel: ChannelId) -> Result<(), TalkError> {
@@ -288,7 +293,7 @@ impl Headset {
             self.record_activity(now);
         }
         let holder = self.views.applied.as_ref().and_then(|view| self.lock.get_wearer(view));
-        if holder.is_some() {
+        if self.lock.is_accepted_badge(&badge) {
             self.lock.require_contact_check(self.wearer.is_none() || !self.is_link_up(now));
         }
         if self.wearer.is_some() && holder.is_some() {

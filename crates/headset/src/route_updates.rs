@@ -281,9 +281,15 @@ impl Headset {
         {
             let left_call = self.find_left_call();
             let sign_out = self.lock.needs_sign_out(view).then_some(RequestAction::SignOut(()));
+            let answer = self.call.get_status().filter(|status| {
+                let call = view.call.as_ref().and_then(|slice| slice.call);
+                status.has_talk_button
+                    && call.is_some_and(|call| call.callee == view.user.id && !call.is_answered)
+            });
+            let answer = answer.map(|status| RequestAction::AnswerCall(status.channel.0));
             let check = self.lock.needs_contact_check().then_some(CONTACT_CHECK);
             if let Some(action) =
-                sign_out.or(left_call.map(|id| RequestAction::EndCall(id.0))).or(check)
+                sign_out.or(left_call.map(|id| RequestAction::EndCall(id.0))).or(answer).or(check)
             {
                 self.requests.push_request(now, self.rng.random(), action);
             }

@@ -33,7 +33,10 @@ pub(crate) fn collect_view_cues(
     let (old, new) = (previous.map(collect_patches).unwrap_or_default(), collect_patches(view));
     let has_ended =
         |patch: &(ChannelId, _)| !new.contains(patch) && view.user.channels.contains(&patch.0);
-    if new.iter().any(|patch| !old.contains(patch)) {
+    let continues = |patch: &(ChannelId, _)| new.iter().any(|other| other.0 == patch.0);
+    if new.iter().any(|patch| !old.contains(patch))
+        || old.iter().any(|patch| has_ended(patch) && continues(patch))
+    {
         cues.push(Cue::Patched);
     } else if old.iter().any(has_ended) {
         cues.push(Cue::Unpatched);

@@ -72,7 +72,12 @@ impl<'a> Identity<'a> {
             (None, _, Err(error)) if !is_unknown_name => Self::Invalid(error.to_string()),
             (None, ..) if name.is_empty() => Self::Invalid("the name is empty".into()),
             (Some(number), ..) if name.is_empty() => {
-                Self::Invalid(format!("no user has number {number:?}"))
+                Self::Invalid(format!("no user has number {number:?}, and the row has no name"))
+            }
+            _ if is_unknown_name && !name.contains(char::is_alphanumeric) => {
+                Self::Invalid(format!(
+                    "the name {name:?} has no letter or digit; delete the row if it is a separator"
+                ))
             }
             _ => Self::Unknown(name.into()),
         }

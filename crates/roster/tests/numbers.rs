@@ -96,3 +96,16 @@ fn an_export_recreates_the_people_and_omits_the_devices() {
         assert_eq!(names, ["Bo (8)", "Eva", "Jan (001234)", "Jan (7)"]);
     }
 }
+
+#[test]
+fn a_new_user_needs_a_name_with_a_letter_or_digit() {
+    for (row, expected) in [
+        ("```", "has no letter or digit"),
+        ("-----;;", "has no letter or digit"),
+        (";9;B", "the row has no name"),
+    ] {
+        let file = format!("Name;Number;Channel\nBo;8;B\n{row}");
+        let error = apply_roster(&create_port(), file.as_bytes(), CREATE).err().unwrap_or_default();
+        assert!(error.contains("row 3") && error.contains(expected), "{row}: {error}");
+    }
+}

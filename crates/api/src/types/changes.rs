@@ -58,6 +58,9 @@ pub struct RosterAcknowledgement {
     pub acknowledgement: Acknowledgement,
     /// The roster altered nothing, so `version` is that of an earlier change.
     pub is_empty: bool,
+    /// With `is_empty`, an earlier change to a listed user that is not yet in effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lagging_version: Option<Version>,
     /// The users who keep a newer change instead of their row. Null in the answer to a retry.
     pub skipped_users: Option<BTreeSet<String>>,
     /// How many of the applied rows are hidden or filtered out in the file.

@@ -172,8 +172,8 @@ export async function showUserDialog(user) {
  * @param {Submitter} submitFromDialog
  */
 async function createUserActions({ id, name: user }, submitFromDialog) {
-  /** @type {{headsets: number[]}} */
-  const { headsets } = await getJson("/v1/user", { name: user, stale: true });
+  /** @type {{headsets: number[], has_badge: boolean}} */
+  const { headsets, has_badge } = await getJson("/v1/user", { name: user, stale: true });
   const rows = headsets.map((headset) => [
     String(headset),
     createRemovalButton(submitFromDialog, {
@@ -196,7 +196,7 @@ async function createUserActions({ id, name: user }, submitFromDialog) {
     subject: user,
     consequence: `${user} leaves every channel${headsets.length ? ", and their headsets are revoked" : ""}.`,
     operation: { op: "remove_user", user },
-    isPermanent: headsets.length > 0,
+    isPermanent: headsets.length > 0 || has_badge,
   });
   return [
     createTable(["Headset", ""], rows, "No headset is enrolled."),

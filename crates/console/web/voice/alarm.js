@@ -2,6 +2,7 @@
 
 import { createButton, createElement, formatError, setText } from "../dom.js";
 import { publishUpdate } from "../store.js";
+import { startInterval } from "../timers.js";
 import {
   findProblem,
   getAudibleStatus,
@@ -67,6 +68,13 @@ export function startVoiceAlarm() {
     playedAt = performance.now();
     playTone((audio ??= new AudioContext()));
   });
+}
+
+/** Sounds until a key or a click, on the sign-in form of a tab that has lost its voice. */
+export function startSessionEndAlarm() {
+  const audio = new AudioContext();
+  const stopAlarm = startInterval(() => playTone(audio), TONE_INTERVAL_MS);
+  for (const name of ["keydown", "pointerdown"]) addEventListener(name, stopAlarm, { once: true });
 }
 
 /** @param {AudioContext} audio */

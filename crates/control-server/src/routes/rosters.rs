@@ -244,8 +244,7 @@ async fn preview_roster(
 
 /// Apply a roster atomically
 ///
-/// A roster that alters nothing is acknowledged with the current version, or with that of an earlier
-/// change to one of its users which is not yet in effect.
+/// A roster that alters nothing is acknowledged with the current version.
 #[utoipa::path(post, path = "/v1/rosters/apply", params(RosterQuery),
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, body = RosterAcknowledgement)))]
@@ -277,14 +276,23 @@ async fn apply_roster(
     let hidden_row_count = roster.get_hidden_row_count();
     let acknowledge = |Revision { lineage, version }, skipped_users| {
         let acknowledgement = Acknowledgement { version, lineage, key: key.clone() };
-        RosterAcknowledgement { acknowledgement, is_empty: false, skipped_users, hidden_row_count }
+        RosterAcknowledgement {
+            acknowledgement,
+            is_empty: false,
+            lagging_version: None,
+            skipped_users,
+            hidden_row_count,
+        }
     };
     let submit_empty_roster = async |skipped_users| {
-        let mut revision = caller.submit_command(&key, empty_command.clone()).await?;
-        let lagging =
+        let revision = caller.submit_command(&key, empty_command.clone()).await?;
+        let lagging_version =
             block_in_place(|| find_lagging_version(&caller.get_state(), &roster, revision));
-        revision.version = lagging.unwrap_or(revision.version);
-        Ok(Json(RosterAcknowledgement { is_empty: true, ..acknowledge(revision, skipped_users) }))
+        Ok(Json(RosterAcknowledgement {
+            is_empty: true,
+            lagging_version,
+            ..acknowledge(revision, skipped_users)
+        }))
     };
     // Both commands only return the key's stored result, if they match it.
     let fetch_earlier_result = async || match caller.submit_command(&key, template.clone()).await {

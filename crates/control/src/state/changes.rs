@@ -220,6 +220,15 @@ fn check_sites(
     let (limit, sides) = (SiteLimit::from(request), [before, &applied.snapshot]);
     // From rules version 3, neither a new user's namesake nor a `Speaker` copy needs a right.
     let exempts_copies = request.has_version_3_rules();
+    // An operation that repeats a value has no effect to check, but blocks the undo of that value.
+    for operation in change.operations.iter().filter(|_| request.has_version_3_rules()) {
+        use Operation::*;
+        if let Mute(_) | Unmute(_) | Join(_) | UpdateUser(_) | UpdateChannel(_) | AddPatch(_) =
+            operation
+        {
+            limit.check_operation(before, operation)?;
+        }
+    }
     let operations = change.operations.iter();
     let names = operations
         .filter(|operation| !(exempts_copies && matches!(operation, Operation::AddUser(_))))
@@ -329,6 +338,23 @@ mod tests {
                 state.apply_request(&Request { sites, rules_version, ..request }).is_ok()
             });
             assert_eq!(results, [false, is_allowed], "{operation:?}");
+        }
+    }
+
+    #[test]
+    fn site_limit_covers_an_operation_that_repeats_a_value() {
+        for operation in [
+            Operation::unmute_user("Jens"),
+            Operation::join_channel("Jens", "Tower", false),
+            Operation::join_channel("Anna", "Tower", false),
+        ] {
+            let results = [2, 3].map(|rules_version| {
+                let mut state = create_state();
+                let sites = vec![state.snapshot.topology.find_site("North").unwrap().id.0];
+                let request = Request::new("key", &Change::from(operation.clone()));
+                state.apply_request(&Request { sites, rules_version, ..request }).is_ok()
+            });
+            assert_eq!(results, [true, false], "{operation:?}");
         }
     }
 

@@ -344,3 +344,16 @@ fn a_hang_up_that_a_sign_out_overtakes_ends_the_continued_call() {
     testbed.advance_millis(1000);
     assert_eq!((count_calls(&testbed), get_states(&testbed)), (0, [None; 2]));
 }
+
+#[test]
+fn an_answer_that_timed_out_reaches_the_caller_after_the_outage() {
+    let mut testbed = start_testbed();
+    testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+    testbed.advance_millis(200);
+    testbed.clients[CALLEE].drops_requests = true;
+    testbed.clients[CALLEE].engine.answer_call(testbed.now).unwrap();
+    testbed.advance_millis(4000);
+    testbed.clients[CALLEE].drops_requests = false;
+    testbed.advance_millis(6000);
+    assert_eq!(get_states(&testbed), [Some(CallState::Active); 2]);
+}

@@ -96,3 +96,16 @@ fn patched_speech_has_the_volume_and_the_floor_of_the_listeners_channel() {
         assert_eq!(peak > 0.01, is_audible, "peak {peak} from {talker} at {listener}");
     }
 }
+
+#[test]
+fn a_patch_that_loses_one_of_three_channels_is_announced_as_continuing() {
+    let mut testbed = start_testbed();
+    let channels = ["crew", "crane", "yard"].map(String::from).into();
+    testbed.apply_change([Operation::add_channel("yard"), AddPatch { channels }.into()]);
+    testbed.clear_events();
+    testbed.apply_change([RemovePatch { channel: "crew".into() }.into()]);
+    let counts = [TALKER, 2].map(|index| {
+        [Cue::Patched, Cue::Unpatched].map(|cue| testbed.clients[index].find_cue_times(cue).len())
+    });
+    assert_eq!(counts, [[1, 0], [0, 1]]);
+}

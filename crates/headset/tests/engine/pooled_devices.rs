@@ -571,3 +571,16 @@ fn an_interval_that_a_holder_sets_before_the_first_view_ends_with_the_holding() 
         Some(600)
     );
 }
+
+#[test]
+fn a_replaced_badge_that_is_read_before_the_first_view_locks_the_unit() {
+    let mut testbed = start_testbed();
+    testbed.restart_client(UNIT);
+    testbed.set_link_state(UNIT, LinkState::Down);
+    testbed.apply_change([ChangeBadge { user: "anna".into() }.into()]);
+    present_badge(&mut testbed, "anna", 5000);
+    testbed.set_link_state(UNIT, LinkState::Up);
+    testbed.advance_millis(10_000);
+    assert!(testbed.clients[UNIT].engine.is_ready());
+    assert_eq!(find_partners(&mut testbed), [0; 0]);
+}

@@ -60,6 +60,7 @@ pub struct Client {
     pub receives_messages: bool,
     /// Loses each reply to a request, as the end of a connection can.
     pub drops_replies: bool,
+    pub drops_requests: bool,
     /// A larger datagram is lost, in either direction.
     pub max_datagram_size: usize,
     /// Set it before the client connects.
@@ -94,6 +95,7 @@ impl Client {
             downlink: LinkState::Up,
             receives_messages: true,
             drops_replies: false,
+            drops_requests: false,
             max_datagram_size: usize::MAX,
             mutator: None,
             wifi: WifiLink::new(seed, 0),

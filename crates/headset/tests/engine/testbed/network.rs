@@ -161,6 +161,12 @@ impl Testbed {
         {
             self.clients[index].statistics_report_count += 1;
         }
+        if let (Host::Client(index), TransportCommand::Send { message, .. }) = (source, &command)
+            && self.clients[index].drops_requests
+            && let Ok(HeadsetMessage::Request(_)) = HeadsetMessage::decode(message)
+        {
+            return;
+        }
         if let Some((_, address)) = self.network.execute_command(self.now, source, command) {
             self.handshakes.push((source, Host::from_address(address), self.now));
         }

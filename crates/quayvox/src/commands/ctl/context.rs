@@ -151,15 +151,27 @@ impl Context {
     /// Prints the version of an acknowledged change, after its effect with `--wait`.
     pub async fn report_change(&self, acknowledgement: Acknowledgement) -> anyhow::Result<()> {
         let version = acknowledgement.version;
+        self.report_effect(acknowledgement, version).await
+    }
+
+    /// Like `report_change`, but `--wait` follows `awaited_version`.
+    pub async fn report_effect(
+        &self,
+        acknowledgement: Acknowledgement,
+        awaited_version: Version,
+    ) -> anyhow::Result<()> {
+        let version = acknowledgement.version;
         let mut report = serde_json::to_value(&acknowledgement)?;
         let mut text = format!("acknowledged: version {version}");
         let mut result = Ok(());
         if self.options.wait {
             // A failure to read the effect must not be reported as a refusal of the change.
-            result = match self.wait_for_effect(version).await {
+            result = match self.wait_for_effect(awaited_version).await {
                 Ok(effect) if effect.in_effect => Ok(()),
                 Ok(effect) => Err(format_effect(&effect)),
-                Err(_) => Err(format!("no control node reported the effect of version {version}")),
+                Err(_) => {
+                    Err(format!("no control node reported the effect of version {awaited_version}"))
+                }
             };
             report["in_effect"] = result.is_ok().into();
             if result.is_ok() {

@@ -101,6 +101,7 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
             let RosterAcknowledgement {
                 acknowledgement,
                 is_empty,
+                lagging_version,
                 skipped_users,
                 hidden_row_count,
             } = context.get_client().fetch_json(request).await?;
@@ -115,7 +116,8 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
             for user in skipped_users.unwrap_or_default() {
                 eprintln!("warning: user {user:?} keeps a newer change instead of the roster's");
             }
-            context.report_change(acknowledgement).await
+            let awaited_version = lagging_version.unwrap_or(acknowledgement.version);
+            context.report_effect(acknowledgement, awaited_version).await
         }
         RosterCommand::Apply { roster, at: Some(at), time_zone, .. } => {
             let at = quayvox_api::parse_time(&at, time_zone.as_deref())?;

@@ -108,9 +108,20 @@ pub fn format_schedules(schedules: &[Schedule]) -> String {
             format!("{:?}", schedule.state).to_lowercase(),
             format_optional(schedule.version),
             schedule.actor.clone(),
-            schedule.description.clone()
+            schedule.description.replace(char::is_control, " ")
                 + &late_run.chain(error).chain(held_back).chain(skipped).collect::<String>(),
         ]
     });
     format_table(["ID", "AT", "STATE", "VERSION", "ACTOR", "DESCRIPTION"], rows)
+}
+
+#[test]
+fn a_description_cannot_control_the_terminal() {
+    let schedule = serde_json::json!({
+        "id": "1", "at": "2027-01-01T06:00:00Z", "ran_at": "2027-01-01T06:30:00Z", "actor": "desk",
+        "description": "Bæk\u{1b}[2J\r\nnight", "state": "applied",
+        "held_back": [], "held_back_descriptions": [],
+    });
+    let text = format_schedules(&[serde_json::from_value(schedule).unwrap()]);
+    assert!(text.contains("Bæk [2J  night\n  ran late"), "{text:?}");
 }

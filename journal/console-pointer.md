@@ -43,3 +43,9 @@ changes were not measured separately.
   disabled for its first 0.7 s.
 - The page itself recorded when a member went offline. After a reload or a failover, a crew of 15 named three members who had never been online, and
   not the one just lost. The stream's first message now has those times.
+
+## A test that the guard made fail
+
+`test_a_row_with_another_persons_number_needs_confirmation` once left its confirmation open on a busy machine. By the code, "Change anyway"
+opens over the button that was just clicked, so the guard discards a click within 1 s if it sampled that button while the request
+ran. That is the guard's purpose, so the tests confirm by keyboard.

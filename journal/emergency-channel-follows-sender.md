@@ -19,3 +19,7 @@ alert is not reverted if its change cannot be undone.
 **Changed test.** `an_emergency_outlives_its_sender_and_restarts_and_stays_on_record` expected the sender's later channel, which is
 this bug. It now expects the channel of the press.
 Likewise, `test_repeated_presses_are_one_row_that_follows_the_sender` expects the new channel after the next press, not after the move.
+
+**Incomplete at first.** A review found two late alerts with the later channel: a correction of the press's time kept the channels,
+and a whole inverse failed on another user who had moved again. A correction now derives them again, and only the sender's and the
+channels' operations are reverted.

@@ -23,3 +23,7 @@ The two tests after it guard against a call that continues wrongly.
 
 **Changed tests.** Two tests in `crates/control/src/state/shift_tests.rs` expected a holder's call to end although a personal
 headset had made it, or could answer it. The device now makes or answers those calls, and their assertions are unchanged.
+
+**A regression.** A review found that the new call revived one which a party had hung up out of coverage, because the late hang-up
+named the old id. A control node now follows that id through the audit log to the call that continues it, and a headset repeats a
+hang-up until it has a reply or a view with no call. `a_hang_up_out_of_coverage_ends_the_continued_call_but_no_new_one` shows it.

@@ -76,6 +76,10 @@ class Console:
     def click_button(self, name: str) -> None:
         self.page.get_by_role("button", name=name, exact=True).click()
 
+    def confirm_change(self) -> None:
+        """The page discards a prompt click if this button has covered the one that was clicked."""
+        self.page.get_by_role("button", name="Change anyway").press("Enter")
+
     def submit_dialog(self, **values: str) -> None:
         """`values` maps the names of inputs to their text."""
         for name, value in values.items():

@@ -99,7 +99,7 @@ def test_schedule_holds_back_safety_critical_move(
     assert cluster.run_ctl("user", "show", new_user)["channels"] == [crew.other_channel]
     assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.channel]
     console.click_button("Apply held-back moves")
-    console.click_button("Change anyway")
+    console.confirm_change()
     console.expect_change("held-back")
     expect(console.find_row("applied")).not_to_contain_text("Held back")
     assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.other_channel]
@@ -136,7 +136,7 @@ def test_other_held_back_moves_apply_after_a_manual_one(console, cluster, crew):
     expect(console.dialog.locator(".lines")).to_have_text(
         f"move {crew.listener} from {crew.channel} to {crew.other_channel}"
     )
-    console.click_button("Change anyway")
+    console.confirm_change()
     console.expect_change("held-back")
     assert cluster.run_ctl("user", "show", crew.listener)["channels"] == [crew.other_channel]
 
@@ -177,7 +177,7 @@ def test_a_row_with_another_persons_number_needs_confirmation(console, cluster, 
     console.submit_dialog(at="2047-01-10T06:00")
     expect(console.dialog).to_contain_text("Carl Holm")
     assert cluster.call_api("/v1/schedules") == []
-    console.click_button("Change anyway")
+    console.confirm_change()
     expect(console.find_row("pending")).to_be_visible()
 
 

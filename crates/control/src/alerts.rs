@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use quayvox_protocol::access::{Alert, AlertId, OfferTimer};
 use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{Change, NodeId, Operation, UserId};
+use quayvox_routing::{Change, NodeId, UserId};
 
 use crate::{AlertLog, AlertRecord, AlertRecords, Command, Control, Request, RequestId, State};
 
@@ -72,17 +72,30 @@ fn collect_channels_at(state: &State, id: UserId, time_ms: i64) -> Option<Vec<St
     let records = state.audit.iter().rev().take(MAX_SEARCHED_RECORD_COUNT);
     for record in records.take_while(|record| record.time_ms > time_ms) {
         let inverse = record.inverse.as_ref().and_then(|bytes| Change::decode(bytes).ok());
-        let is_sender = |name| snapshot.find_user(name).is_some_and(|user| user.id == id);
-        if let Some(inverse) = &inverse
-            && inverse.operations.iter().filter_map(Operation::get_user_name).any(is_sender)
-            && let Ok(applied) = snapshot.apply_change(inverse)
-            && applied.snapshot.users.contains_key(&id)
-        {
-            snapshot = applied.snapshot;
+        for operation in inverse.unwrap_or_default().operations {
+            let is_relevant = match operation.get_user_name() {
+                Some(name) => snapshot.find_user(name).is_some_and(|user| user.id == id),
+                None => true,
+            };
+            if is_relevant
+                && let Ok(applied) = snapshot.apply_change(&operation.into())
+                && applied.snapshot.users.contains_key(&id)
+            {
+                snapshot = applied.snapshot;
+            }
         }
     }
     let channels = snapshot.iter_user_channels(snapshot.users.get(&id)?);
     Some(channels.map(|channel| channel.name.to_string()).collect())
+}
+
+fn add_channels(state: &State, mut record: AlertRecord) -> AlertRecord {
+    if let Some(names) =
+        collect_channels_at(state, UserId(record.alert.id.user), record.raised_at_ms)
+    {
+        record.channels.get_or_insert_default().names = names;
+    }
+    record
 }
 
 /// The shell passes it each relay message and response, and calls `synchronize` after any input.
@@ -145,19 +158,12 @@ impl AlertRecorder {
 
     /// Returns this node's state of the alert, if it is later than `offer`.
     fn merge_offer(&mut self, state: &State, time_ms: i64, offer: &Alert) -> Option<Alert> {
-        let mut offered = AlertRecord::new(time_ms, offer.clone());
+        let offered = AlertRecord::new(time_ms, offer.clone());
         let record = match self.unlogged.find_record(&state.alerts, offer.id) {
-            None => {
-                if let Some(names) =
-                    collect_channels_at(state, UserId(offer.id.user), offered.raised_at_ms)
-                {
-                    offered.channels.get_or_insert_default().names = names;
-                }
-                offered
-            }
+            None => add_channels(state, offered),
             Some(known) if offer.corrects_times(&known.build_message(time_ms)) => {
                 let is_acknowledgement = known.alert.is_open() && !offer.is_open();
-                let mut record = known.correct_times(&offered);
+                let mut record = known.correct_times(&add_channels(state, offered.clone()));
                 if is_acknowledgement {
                     record = record.add_acknowledgement(&offered);
                 } else if record == *known {

@@ -33,6 +33,9 @@ impl Headset {
         if self.lock.apply_view(&view, self.requests.has_request(RequestKind::SignIn)) {
             self.clear_holder_state(now, previous.as_deref(), &view);
         }
+        if view.user.call.is_none() && self.store.get_record().left_call.is_some() {
+            self.store.edit_record(|record| record.left_call = None);
+        }
         // A call that still rings may be a new one.
         if let Some([old, new]) =
             previous.as_ref().and_then(|previous| find_continuation(previous, &view))
@@ -253,10 +256,11 @@ impl Headset {
         self.requests.push_request(now, self.rng.random(), RequestAction::EndCall(channel.0));
     }
 
-    /// Returns the call that the user has left, unless the view shows that it has ended.
+    /// Returns the call that the user has left, unless the view has no call. Only the control group
+    /// knows whether another call continues it.
     pub(crate) fn find_left_call(&self) -> Option<ChannelId> {
         let channel = self.store.get_record().left_call.map(ChannelId);
-        channel.filter(|_| self.views.applied.as_ref().is_none_or(|view| view.user.call == channel))
+        channel.filter(|_| self.views.applied.as_ref().is_none_or(|view| view.user.call.is_some()))
     }
 
     /// Signs the holder in again, if the sign-out that applied as `version` preceded their badge.
@@ -312,6 +316,13 @@ impl Headset {
         let is_latest = !self.requests.has_request(kind);
         if is_latest && action == CONTACT_CHECK {
             self.lock.record_contact_check(&result);
+        }
+        if let RequestAction::EndCall(id) = action
+            && matches!(result, RequestResult::Accepted(_) | RequestResult::Rejected(_))
+            && self.store.get_record().left_call == Some(id)
+            && self.views.applied.as_ref().is_some_and(|view| view.user.call != Some(ChannelId(id)))
+        {
+            self.store.edit_record(|record| record.left_call = None);
         }
         let is_calling = is_latest && self.transmitter.get_diversion() == Some(Diversion::Pending);
         let is_unconfirmed = matches!(result, RequestResult::Unconfirmed(_));

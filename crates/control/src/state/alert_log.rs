@@ -93,8 +93,10 @@ impl AlertRecord {
         let records = [self, other].into_iter().filter(is_same);
         let time_ms = records.filter_map(Self::get_acknowledgement_time_ms).min();
         let response_time_ms = time_ms.map_or(0, |time_ms| (time_ms - raised_at_ms) as u64);
+        let earlier_channels = other.channels.clone().filter(|_| raised_at_ms < self.raised_at_ms);
         Self {
             alert: Alert { response_time_ms, ..self.alert.clone() },
+            channels: earlier_channels.or(self.channels.clone()),
             raised_at_ms,
             ..self.clone()
         }

@@ -1,6 +1,6 @@
 //! Validates a routing change: its preconditions and the actor's site limit.
 
-mod calls;
+pub(super) mod calls;
 
 use std::collections::BTreeSet;
 

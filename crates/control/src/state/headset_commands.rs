@@ -5,6 +5,7 @@ use prost::{Message, Oneof};
 use quayvox_routing::operation::{AnswerCall, EndCall, SignIn, SignOut, StartCall};
 use quayvox_routing::*;
 
+use super::changes::calls::follow_continuations;
 use super::{Badges, State};
 use crate::{Command, Evidence, Rejection, RejectionCause as Cause, Request};
 
@@ -134,7 +135,12 @@ impl HeadsetCommand {
                 LoggedAction::StartCall(callee.chars().take(2 * MAX_NAME_LENGTH).collect())
             }
             HeadsetAction::AnswerCall(channel) => LoggedAction::AnswerCall(channel.0),
-            HeadsetAction::EndCall(channel) => LoggedAction::EndCall(channel.0),
+            HeadsetAction::EndCall(channel) => {
+                let user = state.snapshot.users.get(&state.snapshot.get_acting_user(request.user));
+                LoggedAction::EndCall(
+                    user.map_or(*channel, |user| follow_continuations(state, user, *channel)).0,
+                )
+            }
         };
         Self {
             user: request.user.0,

@@ -149,23 +149,28 @@ fn an_alert_that_arrives_after_a_move_has_the_channels_of_its_press() {
     let mut fixture = Fixture::start(Cluster::start(1, 1), 1);
     let cluster = &mut fixture.cluster;
     let mut setup = Vec::from(["Crane", "Yard"].map(Operation::add_channel));
-    setup.extend([Operation::add_user("Anna"), Operation::join_channel("Anna", "Crane", false)]);
-    let moves = vec![Operation::move_user("Anna", "Crane", "Yard")];
-    for (time_ms, operations) in [(980_000, setup), (995_000, moves)] {
+    for user in ["Anna", "Bo"] {
+        setup.extend([Operation::add_user(user), Operation::join_channel(user, "Crane", false)]);
+    }
+    let moves = ["Anna", "Bo"].map(|user| Operation::move_user(user, "Crane", "Yard")).into();
+    let later_moves = vec![Operation::move_user("Bo", "Yard", "Crane")];
+    for (time_ms, operations) in [(980_000, setup), (995_000, moves), (996_000, later_moves)] {
         let (request, now) =
             (crate::Request::new(time_ms.to_string(), &Change { operations }), cluster.now);
         cluster.get_node(1).submit(now, crate::Request { time_ms, ..request });
         cluster.advance_ms(100);
     }
     cluster.outcomes.clear();
-    let channels = [10_000, 1000].map(|age_ms| {
-        let alert = Alert { age_ms, ..build_alert(age_ms) };
-        fixture.offer_alert(alert.clone());
-        fixture.advance_ms(100);
+    let channels = [[10_000; 2], [1000; 2], [0, 10_000]].map(|ages_ms| {
+        let alert = build_alert(ages_ms[0]);
+        for age_ms in ages_ms {
+            fixture.offer_alert(Alert { age_ms, is_age_measured: true, ..alert.clone() });
+            fixture.advance_ms(100);
+        }
         let record = fixture.cluster.get_node(1).get_state().alerts.get_record(alert.id).unwrap();
         record.channels.clone().unwrap().names
     });
-    assert_eq!(channels, [["Crane"], ["Yard"]]);
+    assert_eq!(channels, [["Crane"], ["Yard"], ["Crane"]]);
 }
 
 #[test]

@@ -357,3 +357,28 @@ fn an_answer_that_timed_out_reaches_the_caller_after_the_outage() {
     testbed.advance_millis(6000);
     assert_eq!(get_states(&testbed), [Some(CallState::Active); 2]);
 }
+
+#[test]
+fn a_hang_up_out_of_coverage_ends_the_continued_call_but_no_new_one() {
+    for (is_answered, has_new_call) in [(false, false), (true, false), (true, true)] {
+        let mut testbed = start_testbed();
+        add_held_device(&mut testbed, "user-0");
+        testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+        testbed.advance_millis(200);
+        if is_answered {
+            testbed.clients[CALLEE].engine.answer_call(testbed.now).unwrap();
+            testbed.advance_millis(200);
+        }
+        testbed.set_link_state(CALLEE, LinkState::Down);
+        testbed.clients[CALLEE].drops_requests = true;
+        testbed.clients[CALLEE].engine.hang_up(testbed.now);
+        if has_new_call {
+            testbed.clients[CALLER].engine.call_user(testbed.now, "user-1").unwrap();
+        }
+        testbed.advance_millis(4000);
+        testbed.apply_change([SignOut { device: "unit".into() }.into()]);
+        testbed.restart_client(CALLEE);
+        testbed.advance_millis(3000);
+        assert_eq!(count_calls(&testbed), usize::from(has_new_call), "is_answered {is_answered}");
+    }
+}

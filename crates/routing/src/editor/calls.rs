@@ -6,6 +6,10 @@ use crate::operation::StartCall;
 const CALL_NAME: &str = "private call";
 
 impl Snapshot {
+    pub fn get_next_call_id(&self) -> ChannelId {
+        ChannelId::from_call_index(self.created.call_count)
+    }
+
     pub(super) fn start_call(&mut self, operation: &StartCall) -> EditResult {
         let caller = self.resolve_routed_user(&operation.caller)?;
         let callee = self.resolve_routed_user(&operation.callee)?;
@@ -16,8 +20,7 @@ impl Snapshot {
         if self.users[&callee].call.is_some() {
             return Err(OperationError::Busy(self.users[&callee].name.to_string()));
         }
-        let (id, version) =
-            (ChannelId::from_call_index(self.created.call_count), self.revision.version);
+        let (id, version) = (self.get_next_call_id(), self.revision.version);
         self.created.call_count = self.created.call_count.wrapping_add(1);
         let mut slice = ChannelSlice {
             id,

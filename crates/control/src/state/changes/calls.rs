@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use quayvox_routing::operation::{AnswerCall, StartCall};
-use quayvox_routing::{Applied, Change, Operation, User};
+use quayvox_routing::{Applied, Change, ChannelId, Operation, User};
 
 use crate::State;
 use crate::state::headset_commands::ACTOR_PREFIX;
@@ -43,6 +43,35 @@ pub(super) fn derive_continuations(state: &State, applied: &Applied) -> Vec<Oper
         after.apply_change(&change).is_ok().then_some(change)
     });
     changes.flat_map(|change| change.operations).collect()
+}
+
+/// Returns the present call of `user` if it continues the call `id`, and otherwise `id`.
+pub fn follow_continuations(state: &State, user: &User, id: ChannelId) -> ChannelId {
+    let Some(current) = user.call.filter(|current| id.is_call() && id < *current) else {
+        return id;
+    };
+    let records = state.audit.iter().rev().take(MAX_SEARCHED_RECORD_COUNT);
+    let starts = records.flat_map(|record| {
+        let operations = record.delta.decode_change().unwrap_or_default().operations;
+        let is_continuation = operations.len() > 1;
+        operations.into_iter().rev().filter_map(move |operation| match operation {
+            Operation::StartCall(start) => Some((start, is_continuation)),
+            _ => None,
+        })
+    });
+    // Each start takes the next id.
+    let ids = (id.0..state.snapshot.get_next_call_id().0).rev().map(ChannelId);
+    let mut parties = None;
+    for (start_id, (start, is_continuation)) in ids.zip(starts).filter(|(id, _)| *id <= current) {
+        if *parties.get_or_insert(start.clone()) != start {
+            continue;
+        } else if start_id == id {
+            return current;
+        } else if !is_continuation {
+            break;
+        }
+    }
+    id
 }
 
 /// Returns whether a personal headset requested the latest start or answer of a call by `user`.

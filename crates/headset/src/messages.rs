@@ -31,7 +31,7 @@ impl MessageEndpoint for Headset {
                     now,
                     peer,
                     (connection, address, keys),
-                    applied,
+                    (applied, false),
                     outputs,
                 );
                 self.views.add_connection(connection, |connection| connections.is_open(connection));

@@ -214,7 +214,7 @@ impl Connections {
         now: LocalTime,
         peer: Identity,
         (connection, address, keys): (ConnectionId, SocketAddr, VoiceKeys),
-        applied: Option<Revision>,
+        (applied, needs_current_relay): (Option<Revision>, bool),
         outputs: &mut Outputs,
     ) {
         self.next_timeout = now;
@@ -232,6 +232,7 @@ impl Connections {
             applied: applied.map(Into::into),
             site: self.sites.site.0,
             topology: self.sites.topology.revision.into(),
+            needs_current_relay,
         };
         self.pacer.record_progress(now, &mut self.rng);
         // Attaching at another site takes longer than `REPLACEMENT_DELAY` by itself.

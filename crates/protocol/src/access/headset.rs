@@ -105,6 +105,10 @@ pub struct Attach {
     /// The revision of the topology that the headset holds.
     #[prost(message, required, tag = "4")]
     pub topology: WireRevision,
+    /// The last answer to this headset was `RefusalReason::NotEnrolled`, so a relay whose disk may be
+    /// older than that refuses it.
+    #[prost(bool, tag = "5")]
+    pub needs_current_relay: bool,
 }
 
 /// The devices of a headset that are unplugged, stalled or muted.

@@ -12,6 +12,7 @@ use quayvox_protocol::transport::{
 use quayvox_routing::{ApplyViewError, Topology, ViewUpdate};
 
 use crate::connection::send_message;
+use crate::own_rights::record_enrolment;
 use crate::{Event, Headset};
 
 impl MessageEndpoint for Headset {
@@ -31,7 +32,7 @@ impl MessageEndpoint for Headset {
                     now,
                     peer,
                     (connection, address, keys),
-                    (applied, false),
+                    (applied, self.store.get_record().may_be_revoked),
                     outputs,
                 );
                 self.views.add_connection(connection, |connection| connections.is_open(connection));
@@ -74,6 +75,7 @@ impl Headset {
                     HeadsetMessage::Instance(self.instance.build_message(now)),
                     outputs,
                 );
+                record_enrolment(&mut self.store, true);
                 self.link_monitor.record_attachment(attached.answers_probes);
                 for message in self.device_reports.iter_messages() {
                     send_message(connection, message, &mut self.outputs);
@@ -88,8 +90,13 @@ impl Headset {
                 // A relay that refuses a new connection may only be behind.
                 let is_attached =
                     connections.sessions.iter().any(|session| session.connection == connection);
-                if is_attached && refused.reason() == RefusalReason::NotEnrolled {
-                    self.listener.discard_audio(|_| true, outputs);
+                if refused.reason() == RefusalReason::NotEnrolled {
+                    if is_attached {
+                        self.listener.discard_audio(|_| true, outputs);
+                    }
+                    if is_attached || connections.sessions.is_empty() {
+                        record_enrolment(&mut self.store, false);
+                    }
                 }
                 connections.handle_refused(now, connection, refused.reason(), outputs)
             }

@@ -13,7 +13,7 @@ use crate::stored_state::{Generation, StateStore};
 
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct ViewRecord {
-    /// A whole `ViewUpdate`, from the last change to the user's own rights.
+    /// A whole `ViewUpdate`, from the last change to the user's own rights, or loss of a talker.
     #[prost(bytes = "bytes", tag = 1)]
     view: Bytes,
     #[prost(message, optional, tag = 2)]
@@ -25,11 +25,31 @@ pub(crate) struct OwnRights {
     /// The revision of the rights in the view that is on the disk.
     stored_revision: Option<Revision>,
     unstored: Option<(Generation, Revision)>,
+    /// The last result of `store_view`.
+    applied: Option<Arc<View>>,
 }
 
 pub(crate) fn decode_view(store: &StateStore) -> Option<View> {
     let update = ViewUpdate::decode(store.get_record().view.as_ref()?.view.clone()).ok()?;
     View::apply_update(None, &update).ok()
+}
+
+/// Stores whether the latest relay to answer knew this headset as enrolled.
+pub(crate) fn record_enrolment(store: &mut StateStore, is_enrolled: bool) {
+    if store.get_record().may_be_revoked == is_enrolled {
+        store.edit_record(|record| record.may_be_revoked = !is_enrolled);
+    }
+}
+
+/// Returns whether `view` lacks a channel of `previous`, or has removed or muted one of its speakers.
+fn has_lost_talker(previous: &View, view: &View) -> bool {
+    previous.iter_slices().any(|old| {
+        view.get_channel(old.id).is_none_or(|new| {
+            let mut talkers = old.speakers.iter().filter(|(_, speaker)| !speaker.muted);
+            new.changed_at != old.changed_at
+                && talkers.any(|(id, _)| new.speakers.get(id).is_none_or(|speaker| speaker.muted))
+        })
+    })
 }
 
 impl OwnRights {
@@ -38,6 +58,7 @@ impl OwnRights {
             statement: store.get_record().view.as_ref().and_then(|record| record.statement.clone()),
             stored_revision: decode_view(store).map(|view| view.get_rights_revision()),
             unstored: None,
+            applied: None,
         }
     }
 
@@ -53,17 +74,28 @@ impl OwnRights {
         }
     }
 
-    /// Returns the view to apply: `received`, unless the stored one has newer rights.
+    /// Returns the view to apply: `received`, unless the stored one is newer.
     pub fn store_view(&mut self, received: Arc<View>, store: &mut StateStore) -> Arc<View> {
+        let needs_write = match self.applied.replace(received.clone()) {
+            Some(previous) => has_lost_talker(&previous, &received),
+            None => match decode_view(store) {
+                Some(stored) if stored.revision > received.revision => {
+                    return self.applied.insert(stored.into()).clone();
+                }
+                stored => stored.is_none_or(|stored| stored.revision < received.revision),
+            },
+        };
         let revision = received.get_rights_revision();
         let known_revision = self.unstored.map(|(_, revision)| revision).or(self.stored_revision);
         if Some(revision) < known_revision {
             return decode_view(store).map_or(received, Arc::new);
-        } else if Some(revision) > known_revision {
+        } else if needs_write || Some(revision) > known_revision {
             let view = received.diff(None).encode_to_vec().into();
             let stored = ViewRecord { view, statement: self.statement.clone() };
-            self.unstored =
-                Some((store.edit_record(|record| record.view = Some(stored)), revision));
+            let generation = store.edit_record(|record| record.view = Some(stored));
+            if Some(revision) > known_revision {
+                self.unstored = Some((generation, revision));
+            }
         }
         received
     }

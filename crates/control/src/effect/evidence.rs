@@ -62,6 +62,12 @@ struct RelayEvidence {
     absence_deadline: LocalTime,
 }
 
+impl RelayEvidence {
+    fn is_reachable(&self, now: LocalTime) -> bool {
+        self.is_connected && now - self.reported_at <= STATUS_TIMEOUT
+    }
+}
+
 /// When and where a relay last heard a headset.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LastContact {
@@ -80,8 +86,8 @@ pub(super) struct HeadsetEvidence {
     last_report: LastContact,
     /// Its session ended with a relay's process, and no relay has reported it since.
     is_absent: bool,
-    /// It fell silent without ending its last session, so it may still run with its old view.
-    pub has_timed_out: bool,
+    /// It has not ended its last session, so it may still run with its old view.
+    pub may_be_running: bool,
 }
 
 /// What is known of a headset's sessions, from the least to the most certain sign of one.
@@ -177,14 +183,17 @@ impl Evidence {
         }
         if is_heard {
             headset.relays.push(relay);
-            (headset.is_absent, headset.has_timed_out) = (false, false);
+            (headset.is_absent, headset.may_be_running) = (false, true);
             // A new session may belong to a headset that has restarted.
             headset.applied =
                 report.applied.map(Into::into).max(headset.applied.filter(|_| was_heard));
             headset.last_report = LastContact { time: now, relay, site: SiteId(report.site) };
         } else if was_heard {
-            headset.has_timed_out = report.is_attached && headset.relays.is_empty();
+            headset.may_be_running = report.is_attached;
             headset.last_report = LastContact { time: now, relay, ..headset.last_report };
+        } else if headset.last_report == LastContact::default() {
+            // It fell silent before this node started.
+            headset.may_be_running |= report.is_attached;
         }
         match (was_heard, is_heard) {
             (false, true) => _ = self.relays[&relay].headsets.insert(key),
@@ -201,8 +210,10 @@ impl Evidence {
         self.relays.entry(relay).or_default().is_connected = false;
     }
 
-    /// Takes constant time on average. A revoked headset stays while a relay may still serve it.
+    /// Its mean cost is independent of the number of headsets.
+    /// A revoked headset stays while a relay may still serve it.
     pub(crate) fn remove_revoked(&mut self, snapshot: &Snapshot) {
+        self.remove_sessions_of_removed_relays(&snapshot.topology);
         let mut former_headsets = self.former_headsets.clone();
         former_headsets.record_snapshot(snapshot, || self.get_oldest_revision(snapshot));
         self.former_headsets = former_headsets;
@@ -214,6 +225,25 @@ impl Evidence {
                 })
                 .collect();
             self.retained_count = self.headsets.len();
+        }
+    }
+
+    fn remove_sessions_of_removed_relays(&mut self, topology: &Topology) {
+        // A relay that still reports may only be newer than `topology`.
+        let now = self.relays.values().map(|relay| relay.reported_at).max().unwrap_or_default();
+        let removed = self
+            .relays
+            .iter()
+            .filter(|(id, relay)| !relay.is_reachable(now) && !topology.nodes.contains_key(id));
+        for relay in Vec::from_iter(removed.map(|(id, _)| *id)) {
+            let RelayEvidence { headsets, absent_headsets, .. } =
+                self.relays.remove(&relay).unwrap_or_default();
+            for key in headsets {
+                self.edit_headset(key).relays.retain(|other| *other != relay);
+            }
+            for key in absent_headsets {
+                self.edit_headset(key).is_absent = false;
+            }
         }
     }
 
@@ -233,10 +263,7 @@ impl Evidence {
     }
 
     pub fn is_reachable(&self, relay: NodeId) -> bool {
-        let relay = self.relays.get(&relay);
-        relay.is_some_and(|relay| {
-            relay.is_connected && self.now - relay.reported_at <= STATUS_TIMEOUT
-        })
+        self.relays.get(&relay).is_some_and(|relay| relay.is_reachable(self.now))
     }
 
     /// Returns whether `relay` is newer than version 0.1.0; `None` if it has reported no revision.

@@ -92,6 +92,15 @@ impl Fixture {
         self.send_reports(relay, vec![report]);
     }
 
+    /// The sessions of `user` fall silent, and then time out.
+    fn report_silence(&mut self, user: u32) {
+        let silent = SessionReport { user, headset: 7, is_attached: true, ..Default::default() };
+        for relay in 1..=2 {
+            self.send_reports(relay, vec![silent]);
+            self.report_session(relay, user, None);
+        }
+    }
+
     /// Relay 1 falls silent, and relay 2 loses `users`.
     fn cut_off_relay(&mut self, users: &[u32]) {
         self.reachable_relays = vec![2, 3];
@@ -225,6 +234,9 @@ fn a_mute_waits_3_s_for_a_talker_whose_relays_have_restarted() {
             fixture.report_session(1, ANNA, Some((2, 1)));
         } else {
             fixture.advance_ms(1);
+            // Both may still run with their old views, until the listener returns.
+            assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA]));
+            fixture.report_session(1, BO, Some((2, 1)));
         }
         assert_eq!(fixture.check_effect(&mut mute), Ok(()));
     }
@@ -306,15 +318,10 @@ fn a_mute_waits_for_a_relay_of_unknown_version_if_its_user_had_another_headset()
 }
 
 #[test]
-fn a_mute_waits_for_a_talker_who_fell_silent_without_leaving() {
+fn a_mute_waits_for_a_talker_who_fell_silent_together_with_a_listener() {
     let mut fixture = Fixture::new();
-    let silent = SessionReport { user: ANNA, headset: 7, is_attached: true, ..Default::default() };
-    for relay in 1..=2 {
-        fixture.send_reports(relay, vec![silent]);
-        fixture.report_session(relay, ANNA, None);
-    }
+    [ANNA, BO].into_iter().for_each(|user| fixture.report_silence(user));
     let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
-    fixture.report_session(1, BO, Some((2, 1)));
     fixture.advance_ms(60_000);
     assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA]));
     fixture.report_session(1, ANNA, Some((2, 2)));
@@ -353,4 +360,40 @@ fn a_drain_waits_for_its_own_relay_only() {
         let mut tracker = fixture.apply_change(Operation::from(drain));
         assert_eq!(fixture.check_effect(&mut tracker).is_ok(), expected);
     }
+}
+
+#[test]
+fn one_silent_headset_delays_no_change_that_its_crew_has_applied() {
+    for operation in [Operation::mute_user("Anna"), Operation::leave_channel("Anna", "Crane")] {
+        let mut fixture = Fixture::new();
+        fixture.report_silence(ANNA);
+        let mut tracker = fixture.apply_change(operation);
+        fixture.report_session(1, BO, Some((2, 1)));
+        fixture.advance_ms(300);
+        assert_eq!(fixture.check_effect(&mut tracker), Ok(()));
+    }
+}
+
+#[test]
+fn silent_headsets_delay_a_restore_and_a_mute_at_a_restarted_control_node() {
+    let mut fixture = Fixture::new();
+    fixture.evidence = Evidence::default();
+    [ANNA, BO].into_iter().for_each(|user| fixture.report_silence(user));
+    let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+    fixture.snapshot = fixture.snapshot.start_lineage(Lineage(2));
+    let mut restore = EffectTracker::from_restore(&fixture.snapshot, &fixture.evidence);
+    (0..2).for_each(|_| fixture.advance_ms(60_000));
+    let results = [&mut mute, &mut restore].map(|tracker| fixture.check_effect(tracker));
+    assert_eq!(results, [Err(vec![ANNA]), Err(vec![ANNA, BO])]);
+}
+
+#[test]
+fn the_sessions_of_a_removed_relay_delay_no_change() {
+    let mut fixture = Fixture::new();
+    fixture.cut_off_relay(&[ANNA]);
+    fixture.apply_change(Operation::from(operation::RemoveNode { node: "relay-1".into() }));
+    let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+    fixture.report_session(2, BO, Some((3, 1)));
+    fixture.advance_ms(300);
+    assert_eq!(fixture.check_effect(&mut mute), Ok(()));
 }

@@ -152,6 +152,7 @@ impl Headset {
     }
 
     fn update_member_alarms(&mut self, now: LocalTime) {
+        self.supervision.resolve_emergency_cuts(now, |user| self.emergencies.carries_voice(user));
         let local = self.get_local_state(now);
         let (alarms, outputs) = (&mut self.alarms, &mut self.outputs);
         let needs_ping =

@@ -116,9 +116,19 @@ fn iter_dropped_members<'a>(
 ) -> impl Iterator<Item = (UserId, Option<u8>)> {
     let offline = previous.online_members.iter().filter(|id| !current.online_members.contains(id));
     let faulty = current.faulty_members.iter().filter(|id| !previous.faulty_members.contains(id));
+    let worsened = previous.faulty_members.iter().filter(|id| {
+        let has_lost_earpiece = previous.hearing_faulty_members.contains(id)
+            && current.faulty_members.contains(id)
+            && !current.hearing_faulty_members.contains(id);
+        has_lost_earpiece || !current.is_present(**id)
+    });
     let has_no_named_headset =
         |id: &&u32| previous.online_headsets.iter().all(|headset| headset.user != **id);
-    let users = offline.chain(faulty).filter(has_no_named_headset).map(|id| (UserId(*id), None));
+    let users = offline
+        .chain(faulty)
+        .chain(worsened)
+        .filter(has_no_named_headset)
+        .map(|id| (UserId(*id), None));
     let headsets = (previous.online_headsets.iter())
         .filter(|headset| current.offline_headsets.contains(headset))
         .map(|headset| (UserId(headset.user), Some(headset.device_tag as u8)));

@@ -45,6 +45,9 @@ pub(crate) struct StateRecord {
     /// The alerts whose acknowledgement this headset saw last; newest first.
     #[prost(message, repeated, tag = 26)]
     pub ended_alerts: Vec<quayvox_protocol::access::AlertId>,
+    /// A relay has refused this headset as not enrolled, and none has admitted it since.
+    #[prost(bool, tag = 31)]
+    pub may_be_revoked: bool,
 }
 
 impl StateRecord {

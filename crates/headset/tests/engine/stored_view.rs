@@ -1,10 +1,12 @@
 //! The view and the selection that a headset stores, and what the control node concludes from them.
 
 use quayvox_control::EffectTracker;
-use quayvox_headset::TalkMode;
+use quayvox_headset::{Cue, TalkMode};
+use quayvox_protocol::storage::DiskState;
 use quayvox_routing::Operation;
-use quayvox_routing::operation::UpdateChannel;
+use quayvox_routing::operation::{RevokeHeadset, UpdateChannel};
 
+use crate::supervision::take_backup;
 use crate::testbed::*;
 
 #[test]
@@ -27,6 +29,8 @@ fn a_mute_that_is_in_effect_holds_after_a_restart_on_a_cut_off_relay() {
     }
 
     (1..testbed.relays.len()).for_each(|index| testbed.kill_relay(index));
+    // Only the talker's stored view may enforce the mute here.
+    testbed.clients[LISTENER].stored_state = Default::default();
     [TALKER, LISTENER].into_iter().for_each(|index| testbed.restart_client(index));
     testbed.set_talk_mode(TALKER, TalkMode::OpenMicrophone);
     testbed.advance_millis(3000);
@@ -62,4 +66,82 @@ fn a_replaced_headset_writes_no_state() {
     assert!(testbed.clients[TALKER].engine.get_status(testbed.now).is_replaced);
     testbed.clients[TALKER].engine.set_volume(None, 50);
     assert_eq!(testbed.clients[TALKER].engine.poll_state_write(), None);
+}
+
+/// Stops every server, and reboots the first relay on `disk`.
+fn reboot_alone(testbed: &mut Testbed, disk: DiskState) {
+    testbed.is_control_up = false;
+    (0..testbed.relays.len()).for_each(|index| testbed.kill_relay(index));
+    testbed.start_relay_on_disk(0, DiskState { is_current: false, ..disk });
+}
+
+#[test]
+fn a_revoked_headset_stays_out_when_it_restarts_beside_a_relay_on_an_old_disk() {
+    let mut testbed = Testbed::start(3);
+    let old_disk = testbed.relay_disks[0].clone();
+    testbed.apply_change([RevokeHeadset { user: "user-0".into(), headset: 1 }.into()]);
+    reboot_alone(&mut testbed, old_disk);
+    (0..3).for_each(|index| testbed.restart_client(index));
+    testbed.advance_millis(10_000);
+    assert_eq!(testbed.find_listeners(LISTENER), [2]);
+    assert_eq!(testbed.find_listeners(TALKER), [0; 0]);
+}
+
+#[test]
+fn a_restarted_listener_keeps_a_mute_that_the_talker_and_an_old_disk_lack() {
+    let mut testbed = Testbed::start(2);
+    let old_disk = testbed.relay_disks[0].clone();
+    testbed.set_link_state(TALKER, LinkState::Down);
+    testbed.apply_change([Operation::mute_user("user-0")]);
+    reboot_alone(&mut testbed, old_disk);
+    (0..2).for_each(|index| testbed.restart_client(index));
+    testbed.advance_millis(10_000);
+    assert_eq!(testbed.find_listeners(LISTENER), [TALKER]);
+    assert_eq!(testbed.find_listeners(TALKER), [0; 0]);
+}
+
+#[test]
+fn a_lagging_standby_carries_a_move_once_the_other_relay_has_crashed() {
+    let mut testbed = Testbed::start(3);
+    testbed.lagging_relay = Some(0);
+    testbed
+        .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
+    testbed.advance_millis(6000);
+    testbed.kill_relay(1);
+    testbed.advance_millis(1000);
+    assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+}
+
+#[test]
+fn a_headset_of_a_newer_lineage_than_its_cut_off_relay_sounds_an_alarm() {
+    let mut testbed = Testbed::start(2);
+    testbed.lagging_relay = Some(0);
+    testbed.control.submit(testbed.now, take_backup(&testbed));
+    testbed.advance_millis(6000);
+    testbed.kill_relay(1);
+    testbed.advance_millis(2000);
+    assert_eq!(testbed.find_listeners(TALKER), [0; 0]);
+    assert_eq!(testbed.get_alarms(TALKER), [Cue::MembersUnreachable]);
+    testbed.lagging_relay = None;
+    testbed.advance_millis(5000);
+    assert_eq!(testbed.get_alarms(TALKER), []);
+    assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+}
+
+#[test]
+fn a_relay_with_a_forked_version_applies_later_changes_and_still_reports_the_fork() {
+    let [other, mut testbed] = ["yard", "berth"].map(|channel| {
+        let mut testbed = Testbed::start(1);
+        testbed.apply_change([Operation::add_channel(channel)]);
+        testbed
+    });
+    testbed.kill_relay(0);
+    testbed.start_relay_on_disk(0, other.relay_disks[0].clone());
+    testbed.advance_millis(2000);
+    for operation in [Operation::mute_user("user-0"), Operation::unmute_user("user-0")] {
+        testbed.apply_change([operation]);
+        let status = testbed.relays[0].as_ref().unwrap().get_status();
+        assert_eq!(status.revision, Some(testbed.control.get_state().snapshot.revision));
+        assert!(status.has_detected_fork);
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_control::{Command, Request, Restore};
-use quayvox_headset::{Cue, DeviceFaults};
+use quayvox_headset::{Cue, DeviceFaults, TalkMode};
 use quayvox_routing::operation::{AddChannel, AddPatch, RevokeHeadset, UpdateChannel};
 use quayvox_routing::{Operation, SiteId, UserId};
 
@@ -415,7 +415,7 @@ fn start_burst(client_count: usize, offset_ms: u64) -> Testbed {
 }
 
 /// Returns the request that restores the current state.
-fn take_backup(testbed: &Testbed) -> Request {
+pub fn take_backup(testbed: &Testbed) -> Request {
     let backup = testbed.control.get_state().encode().into();
     Request::new("restore", Command::Restore(Restore { backup, ..Restore::default() }))
 }
@@ -722,5 +722,69 @@ fn a_user_who_powers_both_headsets_off_over_the_limit_causes_no_alarm() {
         power_off(&mut testbed, DRIVER);
         testbed.advance_millis(6000);
         assert_eq!(count_member_cues(&testbed, SIGNALLER), [0, 1]);
+    }
+}
+
+#[test]
+fn an_acknowledged_microphone_fault_hides_neither_a_cut_nor_an_earpiece_fault() {
+    for (client_count, is_cut) in [(3, true), (3, false), (35, true), (35, false)] {
+        let mut testbed = start_burst(client_count, 0);
+        let mut faults = DeviceFaults { is_microphone_lost: true, ..DeviceFaults::default() };
+        testbed.clients[DRIVER].engine.set_suspected_faults(testbed.now, faults);
+        testbed.clients[DRIVER].engine.set_device_faults(testbed.now, faults);
+        testbed.advance_millis(1000);
+        assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
+        testbed.clients[SIGNALLER].engine.acknowledge_alarms();
+        testbed.advance_millis(4000);
+        assert_eq!(testbed.get_alarms(SIGNALLER), []);
+        if is_cut {
+            testbed.set_link_state(DRIVER, LinkState::Down);
+        } else {
+            faults.is_earpiece_lost = true;
+            testbed.clients[DRIVER].engine.set_device_faults(testbed.now, faults);
+        }
+        testbed.advance_millis(2000);
+        assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"], "{client_count} {is_cut}");
+    }
+}
+
+#[test]
+fn a_speaker_who_only_listened_for_a_time_is_warned_of_a_listener_lost_meanwhile() {
+    for is_mute in [true, false] {
+        let mut testbed = start_lift(3, 0);
+        testbed.apply_change([Operation::join_channel("user-2", "crane", true)]);
+        testbed.advance_millis(3000);
+        if is_mute {
+            testbed.apply_change([Operation::mute_user("user-0")]);
+        } else {
+            testbed.set_talk_mode(SIGNALLER, TalkMode::Off);
+        }
+        testbed.set_link_state(THIRD, LinkState::Down);
+        testbed.advance_millis(5000);
+        testbed.apply_change([Operation::unmute_user("user-0")]);
+        testbed.set_talk_mode(SIGNALLER, TalkMode::OpenMicrophone);
+        testbed.advance_millis(1000);
+        assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-2"]);
+    }
+}
+
+#[test]
+fn an_emergency_that_cuts_a_burst_gives_each_listener_the_siren_or_the_member_alarm() {
+    for (client_count, priority, expected) in
+        [(3, false, Cue::Emergency), (3, true, Cue::MemberDropped), (35, true, Cue::MemberDropped)]
+    {
+        let mut testbed = start_burst(client_count, 0);
+        testbed.finish_burst(0);
+        let (channel, priority) = ("crane".into(), Some(priority));
+        testbed.apply_change([UpdateChannel { channel, priority, ..Default::default() }.into()]);
+        testbed.clients[SIGNALLER].engine.select_channel(CRANE).unwrap();
+        testbed.press_talk(SIGNALLER);
+        testbed.advance_millis(1000);
+        testbed.clients[SIGNALLER].engine.raise_emergency(testbed.now);
+        testbed.advance_millis(1400);
+        assert_eq!(testbed.get_alarms(DRIVER), [expected]);
+        testbed.clients[DRIVER].engine.acknowledge_alarms();
+        testbed.advance_millis(2000);
+        assert_eq!(list_lost_members(&testbed, DRIVER), [""; 0]);
     }
 }

@@ -175,16 +175,25 @@ impl HeldAlert {
         sites.into_iter().filter(|site| self.alert.add_site(*site)).count() > 0
     }
 
-    /// Keeps the greatest measured age. Returns whether that corrects the held one.
+    /// Keeps the greatest measured ages of the press and the acknowledgement. Returns whether that
+    /// corrects the held ones.
     pub fn merge_age(&mut self, now: LocalTime, other: &Alert) -> bool {
         let mut held = self.build_message(now);
         let is_better =
             if held.is_age_measured { other.age_ms > held.age_ms } else { held.is_open() };
-        if !(other.is_age_measured && is_better) {
+        // A holder that has restarted lacks its downtime in both ages.
+        let has_earlier_acknowledgement = held.is_age_measured
+            && !held.is_open()
+            && held.acknowledged_by == other.acknowledged_by
+            && other.get_acknowledgement_age_ms() > held.get_acknowledgement_age_ms();
+        if !(other.is_age_measured && (is_better || has_earlier_acknowledgement)) {
             return false;
         }
         let is_corrected = other.corrects_times(&held);
-        held.set_measured_age(other.age_ms);
+        held.set_measured_age(if is_better { other.age_ms } else { held.age_ms });
+        if has_earlier_acknowledgement {
+            held.response_time_ms = held.age_ms - other.get_acknowledgement_age_ms();
+        }
         *self = Self::new(now, held);
         is_corrected
     }

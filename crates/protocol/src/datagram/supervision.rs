@@ -125,6 +125,8 @@ pub struct SupervisionRecord {
     pub is_talking: bool,
     /// Relays return the record with the pongs of every listener, even one that sends no records.
     pub is_broadcast: bool,
+    /// The sender's emergency has just taken the microphone from a burst on this channel.
+    pub is_cut_by_emergency: bool,
     /// The sequence of the sender's latest frame, on any channel.
     pub last_sequence: u32,
     /// Bit `i` is set if the frame `last_sequence - i` was sent on this channel.
@@ -141,7 +143,10 @@ impl SupervisionRecord {
     pub fn write_record(&self, writer: &mut DatagramWriter<'_>) -> bool {
         let mut buffer = [0; u8::MAX as usize];
         let output = &mut &mut buffer[..];
-        write_flags(output, [self.has_device_fault, self.is_talking, self.is_broadcast]);
+        write_flags(
+            output,
+            [self.has_device_fault, self.is_talking, self.is_broadcast, self.is_cut_by_emergency],
+        );
         output.put_u8(self.role as u8);
         write_varint(output, self.route.talker.0);
         output.put_u32(self.stream.0);
@@ -162,7 +167,7 @@ impl SupervisionRecord {
     /// Parses the body of a `Record::Supervision`.
     pub fn parse(mut body: &[u8]) -> Result<Self, DatagramError> {
         let input = &mut body;
-        let [has_device_fault, is_talking, is_broadcast] = read_flags(input)?;
+        let [has_device_fault, is_talking, is_broadcast, is_cut_by_emergency] = read_flags(input)?;
         let role = match input.try_get_u8()? {
             0 => MemberRole::Listener,
             1 => MemberRole::OtherChannelSelected,
@@ -175,6 +180,7 @@ impl SupervisionRecord {
             has_device_fault,
             is_talking,
             is_broadcast,
+            is_cut_by_emergency,
             role,
             stream: StreamId(input.try_get_u32()?),
             route: Route {

@@ -232,11 +232,15 @@ impl Coordinator {
         for (connection, sent) in &mut tracked.listeners {
             let session = &self.sessions.by_connection[connection];
             destinations.worker_mask |= 1 << session.address.worker;
+            // No frame passes between lineages, and no statement can bridge them.
+            let has_newer_lineage = (session.requested_rights)
+                .is_some_and(|view| view.lineage > snapshot.revision.lineage);
             let mut reachability = Reachability {
-                has_listeners: reachable_members.iter().any(|(member, availability)| {
-                    *member != session.user && availability.can_hear()
-                }),
-                is_partitioned,
+                has_listeners: !has_newer_lineage
+                    && reachable_members.iter().any(|(member, availability)| {
+                        *member != session.user && availability.can_hear()
+                    }),
+                is_partitioned: is_partitioned || has_newer_lineage,
                 ..common.clone()
             };
             if sent.as_ref() != Some(&reachability) {

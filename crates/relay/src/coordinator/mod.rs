@@ -24,6 +24,7 @@ mod revisions;
 mod sessions;
 mod stated_rights;
 mod store;
+mod timed_out_sessions;
 mod timers;
 mod topology_slices;
 mod tunnels;
@@ -140,7 +141,10 @@ impl Coordinator {
             Observation::SessionRoamed(connection, address) => {
                 self.outbox.events.push_back(RelayEvent::HeadsetRoamed { connection, address });
             }
-            Observation::SessionExpired(connection) => self.close_connection(now, connection),
+            Observation::SessionExpired(connection) => {
+                self.record_session_timeout(connection);
+                self.close_connection(now, connection);
+            }
             Observation::TrunkChanged(node, state) => self.update_trunk_state(now, node, state),
         }
         self.refresh_dirty_channels(now);
@@ -271,6 +275,7 @@ impl MessageEndpoint for Coordinator {
                     self.pending.schedule_close(connection, now + REMOVAL_CLOSE_DELAY);
                 } else if self.controls.accept_connection(now, node, connection, &mut self.outbox) {
                     self.send_complete_report(now, connection);
+                    self.send_timed_out_sessions(connection);
                 }
             }
             TransportEvent::Connected { connection, peer, address, keys, is_initiator } => {

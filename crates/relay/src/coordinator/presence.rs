@@ -198,6 +198,9 @@ impl Coordinator {
         state: Option<(Availability, DeviceTags)>,
         is_on_site: bool,
     ) {
+        for device_tag in state.iter().flat_map(|(_, device_tags)| device_tags) {
+            self.sessions.timed_out.remove(&(user, *device_tag));
+        }
         self.presence.set_attachment(user, node, state);
         if is_on_site {
             self.expedite_release(now);

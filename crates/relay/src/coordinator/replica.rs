@@ -11,7 +11,7 @@ use quayvox_protocol::distribution::{
 use quayvox_protocol::signing::{Keyring, RevisionSignature, SignedSnapshot};
 use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{AppliedBatch, ApplyDeltaError, Delta, Revision, Snapshot};
+use quayvox_routing::{AppliedBatch, ApplyDeltaError, Delta, Lineage, Revision, Snapshot};
 
 use super::recovery::Recovery;
 use super::store::Store;
@@ -85,6 +85,8 @@ pub(super) struct Replica {
     is_applied_verified: bool,
     newest_known_revision: Revision,
     has_detected_fork: bool,
+    /// The lineage in which this relay gave up a forked history.
+    forked_lineage: Option<Lineage>,
     pub recovery: Recovery,
     pub store: Store,
 }
@@ -109,6 +111,7 @@ impl Replica {
             is_applied_verified: false,
             newest_known_revision: Revision::default(),
             has_detected_fork: false,
+            forked_lineage: None,
             recovery: Recovery::new(now, routes.as_ref().map(|routes| routes.revision), is_current),
             store,
         };
@@ -208,7 +211,8 @@ impl Replica {
             }
         }
         let VerifiedUpdate { head, steps } = result?;
-        self.has_detected_fork = false;
+        // Headsets may keep views of the replaced history, until a new lineage replaces those too.
+        self.has_detected_fork &= self.forked_lineage == Some(revision.lineage);
         let Some((deltas, batch)) = steps else {
             self.release_deltas(now);
             self.store.request_snapshot_write();
@@ -224,9 +228,11 @@ impl Replica {
         Ok(Reception::Deferred)
     }
 
-    /// Called when a control node's deltas, applied to the head, do not give what it signed.
+    /// Called when a control node's deltas do not extend the head, or do not give what it signed.
     pub fn distrust_head(&mut self, now: LocalTime) {
         self.release_deltas(now);
+        let revision = self.get_revision().filter(|_| self.has_detected_fork);
+        self.forked_lineage = revision.map(|revision| revision.lineage);
         self.head = self.get_head().cloned().map(Routes::Unverified);
     }
 
@@ -271,7 +277,7 @@ impl Replica {
     fn report_fork(&mut self, revision: Revision) {
         if !std::mem::replace(&mut self.has_detected_fork, true) {
             tracing::error!(
-                "refusing another history for {revision}; restore a backup to start a new lineage"
+                "found another history for {revision}; restore a backup to start a new lineage"
             );
         }
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quayvox_protocol::access::RelayMessage;
 use quayvox_protocol::distribution::{
     CatchUpRequest, ControlToRelay, RelayToControl, Update, VerifyUpdateError,
 };
@@ -12,7 +13,7 @@ use quayvox_protocol::signing::{SignedRights, VerifyRevisionError};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::TrunkMessage;
-use quayvox_routing::{AppliedBatch, NodeId, UserId};
+use quayvox_routing::{AppliedBatch, ApplyDeltaError, NodeId, UserId};
 
 use super::Coordinator;
 use super::catch_up::get_lag_tolerance;
@@ -40,6 +41,20 @@ impl Coordinator {
         self.advance_recovery(now);
         self.send_periodic_status(now);
         self.update_stated_rights(now);
+        self.request_newer_rights();
+    }
+
+    /// Without a control majority, asks the headsets that have a newer view from their other relay.
+    fn request_newer_rights(&mut self) {
+        let revision = self.replica.get_revision().filter(|_| self.stated_rights.is_enabled());
+        let Some(revision) = revision else { return };
+        for (connection, session) in &mut self.sessions.by_connection {
+            if session.state.applied > session.requested_rights.max(Some(revision)) {
+                session.requested_rights = session.state.applied;
+                self.outbox.send_message(*connection, RelayMessage::RequestRights(()).into_bytes());
+                session.channels.iter().for_each(|id| self.channels.mark_dirty(*id, false));
+            }
+        }
     }
 
     /// Takes a statement from a headset, if `source` is `None`, or else from a peer.
@@ -137,9 +152,10 @@ impl Coordinator {
         let is_node_current = self.controls.is_node_current(now, id);
         match self.replica.receive_update(now, update, is_node_current) {
             Ok(reception) => self.schedule_release(now, reception),
-            Err(VerifyUpdateError::Revision(error @ VerifyRevisionError::Content(_)))
-                if update.snapshot.is_none() && is_node_current =>
-            {
+            Err(
+                error @ (VerifyUpdateError::Revision(VerifyRevisionError::Content(_))
+                | VerifyUpdateError::Delta(ApplyDeltaError::Fork(_))),
+            ) if update.snapshot.is_none() && is_node_current => {
                 tracing::error!(%error, "requesting a whole snapshot");
                 self.replica.distrust_head(now);
                 self.controls.restart_subscriptions(&mut self.outbox);

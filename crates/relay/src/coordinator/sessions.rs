@@ -13,6 +13,7 @@ use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{HeadsetId, Revision, SiteId, Snapshot, UserId, View};
 use slab::Slab;
 
+use super::timed_out_sessions::TimedOutSessions;
 use super::{Coordinator, Handshake};
 use crate::rate_limit::RateLimiter;
 use crate::worker::{ChannelList, Instruction, SessionSetup, SessionState};
@@ -47,6 +48,8 @@ pub(super) struct AttachedSession {
     /// The headset has signed rights up to this revision.
     pub sent_rights: Option<Revision>,
     pub stored_rights: Option<Revision>,
+    /// The headset's view when this relay, cut off and behind it, last asked for its rights.
+    pub requested_rights: Option<Revision>,
     pub statistics: Option<ListenerStatistics>,
     pub device_faults: DeviceFaults,
     pub device_details: Option<quayvox_protocol::access::DeviceDetails>,
@@ -68,6 +71,7 @@ pub(super) struct Sessions {
     indices: Vec<Slab<()>>,
     /// When to send a whole view, if the last update is still not applied.
     pub view_deadlines: BTreeMap<ConnectionId, LocalTime>,
+    pub timed_out: TimedOutSessions,
 }
 
 impl Sessions {
@@ -77,6 +81,7 @@ impl Sessions {
             by_user: BTreeSet::new(),
             indices: vec![Slab::new(); worker_count],
             view_deadlines: BTreeMap::new(),
+            timed_out: TimedOutSessions::new(),
         }
     }
 
@@ -190,6 +195,7 @@ impl Coordinator {
         self.check_enrolment(user, headset, applied)?;
         if !self.replica.recovery.may_forward() && applied.is_none()
             || self.replica.may_have_rolled_back()
+            || attach.needs_current_relay && !self.replica.is_current()
         {
             return Err(RefusalReason::Unavailable);
         } else if self.lifecycle.is_draining() {
@@ -224,6 +230,7 @@ impl Coordinator {
             sent_alert_channels: Default::default(),
             sent_rights: applied,
             stored_rights: None,
+            requested_rights: None,
             sent_topology: attach.topology.into(),
             statistics: None,
             device_faults: DeviceFaults::default(),

@@ -174,3 +174,20 @@ fn a_rebooted_relay_carries_a_starting_headsets_alert_and_its_voice_unless_a_lag
         }
     }
 }
+
+#[test]
+fn a_restarted_relay_takes_the_time_of_an_acknowledgement_from_its_peer() {
+    let mut cluster = start_cluster();
+    let alert = Alert { id: ALERT, is_age_measured: true, ..Alert::default() };
+    exchange_message(&mut cluster, 0, HeadsetMessage::OfferAlert(alert));
+    exchange_message(&mut cluster, 2, HeadsetMessage::AcknowledgeAlert(ALERT));
+    cluster.get_host(1).relay = None;
+    cluster.run_for_ms(10_000);
+    cluster.restart_relay(1);
+    cluster.run_for_ms(3000);
+    cluster.headsets[0].alerts.clear();
+    cluster.attach_headset(0, 1);
+    cluster.run_for_ms(500);
+    let alert = &cluster.headsets[0].alerts[0];
+    assert!(alert.age_ms >= 13_000 && alert.response_time_ms < 100, "{alert:?}");
+}

@@ -23,6 +23,8 @@ pub(super) const DEPARTURE_DELAY: Duration = Duration::from_millis(500);
 const REPORT_CORRECTION_TIME: Duration = Duration::from_millis(500);
 /// Echoes that were frozen for less time can wait for the next regular ping.
 const LONG_FREEZE_DURATION: Duration = Duration::from_millis(200);
+/// An emergency's first frame follows the burst that it cuts within this time.
+const EMERGENCY_SWITCH_TIME: Duration = Duration::from_millis(300);
 /// A channel counts as in use for this long after its latest speech.
 pub(super) const IN_USE_DURATION: Duration = Duration::from_secs(10);
 
@@ -46,6 +48,8 @@ struct Departure {
 pub(super) struct OwnState {
     pub user: UserId,
     pub role: MemberRole,
+    /// Whether muted or not.
+    pub has_speak_right: bool,
     /// Until then, the link alarm explains a member's silence.
     pub alarms_from: LocalTime,
 }
@@ -64,6 +68,10 @@ pub(super) struct SupervisedChannel {
     pub sent_frames: SequenceSet,
     /// The capture time of the latest of `sent_frames`.
     sent_at: Option<LocalTime>,
+    /// When this headset's emergency took the microphone from its latest burst here.
+    pub cut_by_emergency_at: Option<LocalTime>,
+    /// The talkers whose bursts an emergency has cut since the last `resolve_emergency_cuts`.
+    emergency_cuts: Vec<UserId>,
     departures: Vec<Departure>,
     /// The echoes at the start of a suspected device fault, and that time.
     frozen_echoes: Option<(EchoList, LocalTime)>,
@@ -71,6 +79,8 @@ pub(super) struct SupervisedChannel {
     present_users: Vec<UserId>,
     /// Those of `present_users` who may speak, except this headset's user.
     present_speakers: Vec<UserId>,
+    /// `Reachability::faulty_members` of the latest report, without those whose earpiece works.
+    earpiece_lost_users: Vec<u32>,
     /// `Reachability::browser_members` of the latest report.
     browser_users: Vec<u32>,
     /// `Reachability::multi_headset_members` of the latest report.
@@ -125,8 +135,28 @@ impl SupervisedChannel {
 
     pub fn record_sent(&mut self, captured_at: LocalTime, stamp: &Stamp) {
         self.sent_frames.insert_mask(stamp.sequence, 1);
-        self.sent_at = Some(captured_at);
+        (self.sent_at, self.cut_by_emergency_at) = (Some(captured_at), None);
         self.record_speech(captured_at, stamp);
+    }
+
+    /// Takes the capture time of a frame of this headset's own emergency.
+    pub fn record_emergency_frame(&mut self, captured_at: LocalTime) {
+        if self.sent_at.is_some_and(|time| captured_at - time < EMERGENCY_SWITCH_TIME) {
+            self.cut_by_emergency_at.get_or_insert(captured_at);
+        }
+    }
+
+    /// A burst that an emergency has cut needs the alarm, unless its talker satisfies `is_heard`.
+    pub fn resolve_emergency_cuts(&mut self, now: LocalTime, is_heard: impl Fn(UserId) -> bool) {
+        let users = self.emergency_cuts.drain(..).filter(|user| !is_heard(*user));
+        self.departures.extend(users.map(|user| Departure {
+            user,
+            at: now,
+            cuts_burst: true,
+            needs_speech: true,
+            needs_successor: false,
+            is_sounding: false,
+        }));
     }
 
     fn record_speech(&mut self, time: LocalTime, stamp: &Stamp) {
@@ -324,6 +354,8 @@ impl SupervisedChannel {
             }
         }
         self.listed_users = Some(listed_users);
+        self.earpiece_lost_users.clone_from(&report.faulty_members);
+        self.earpiece_lost_users.retain(|user| !report.hearing_faulty_members.contains(user));
         self.browser_users.clone_from(&report.browser_members);
         self.multi_headset_users.clone_from(&report.multi_headset_members);
         let present_users = report.iter_present_members().map(UserId).collect();
@@ -426,6 +458,7 @@ impl SupervisedChannel {
         };
         let member = &mut self.members[index];
         member.is_burst_open |= record.role == MemberRole::Departed && record.is_talking;
+        self.emergency_cuts.extend(member.is_newly_cut_by_emergency(now, record).then_some(user));
         let was_speaker = member.role == MemberRole::Speaker;
         let is_departure = match record.role {
             MemberRole::Departed => true,
@@ -470,6 +503,11 @@ impl SupervisedChannel {
                     MemberChange::Contacted(member.stream.map(StreamId::get_device_tag)),
                 );
             }
+            if now >= own.alarms_from {
+                let is_present = self.present_users.contains(&member.user);
+                let has_earpiece = is_present && !self.earpiece_lost_users.contains(&member.user.0);
+                member.update_hearing(now, is_present, has_earpiece);
+            }
             if !(own.supervises_member(member) && member.has_failed(now)) {
                 member.alarm = AlarmState::Inactive;
             } else if member.alarm == AlarmState::Inactive && now >= own.alarms_from {
@@ -477,11 +515,9 @@ impl SupervisedChannel {
                 report_change(member.user, MemberChange::Lost);
             }
         }
-        // The wearer may select this channel again, and must then be warned.
-        let own = match own.role {
-            MemberRole::OtherChannelSelected => OwnState { role: MemberRole::Speaker, ..own },
-            _ => own,
-        };
+        // The wearer may speak on this channel again, and must then be warned.
+        let own =
+            if own.has_speak_right { OwnState { role: MemberRole::Speaker, ..own } } else { own };
         self.members.retain(|member| {
             let is_expected =
                 own.supervises_member(member) && member.alarm != AlarmState::Acknowledged;
@@ -592,7 +628,12 @@ mod tests {
     #[test]
     fn only_a_newer_report_that_omits_a_joiner_ends_its_supervision() {
         let (start, slice) = (LocalTime::MIN_START, ChannelSlice::default());
-        let own = OwnState { user: UserId(1), role: MemberRole::Speaker, alarms_from: start };
+        let own = OwnState {
+            user: UserId(1),
+            role: MemberRole::Speaker,
+            has_speak_right: true,
+            alarms_from: start,
+        };
         let build_report = |version, members: &[u32]| Reachability {
             revision: Some(Revision::new(1, version).into()),
             members: members.into(),

@@ -41,6 +41,9 @@ pub(super) struct Member {
     /// The newest record's echo of this headset.
     echo: Option<Echo>,
     has_device_fault: bool,
+    /// How many signs showed at the last update that the member still hears.
+    hearing_sign_count: u8,
+    is_cut_by_emergency: bool,
     frames: FrameWindow,
     /// The latest burst is not known to have ended by the user's choice.
     pub is_burst_open: bool,
@@ -67,6 +70,8 @@ impl Member {
             echoed_record: None,
             echo: None,
             has_device_fault: false,
+            hearing_sign_count: 0,
+            is_cut_by_emergency: false,
             frames: FrameWindow::default(),
             is_burst_open: false,
             audible_at: LocalTime::default(),
@@ -108,6 +113,7 @@ impl Member {
         }
         self.echo = record.echoes.find_echo(own_stream);
         self.has_device_fault = record.has_device_fault;
+        self.is_cut_by_emergency = record.is_cut_by_emergency;
         (self.stream, self.role) = (Some(record.stream), record.role);
         self.newest_record = Some((record.timestamp_millis, now));
         if !record.is_talking && !self.frames.has_played_after(record) {
@@ -206,6 +212,25 @@ impl Member {
             record.route.lineage > self.played_route.lineage || self.is_burst_gated(now, view);
         self.is_in_burst(now)
             && (self.stream != Some(record.stream) || has_new_route && !record.is_talking)
+    }
+
+    /// Returns whether `record` is the first to show that an emergency has cut an audible burst.
+    pub fn is_newly_cut_by_emergency(&self, now: LocalTime, record: &SupervisionRecord) -> bool {
+        record.is_cut_by_emergency
+            && !self.is_cut_by_emergency
+            && now - self.audible_at < ECHO_TIMEOUT
+    }
+
+    /// The acknowledgement of a device fault does not cover a later cut, or the loss of the earpiece.
+    pub fn update_hearing(&mut self, now: LocalTime, is_present: bool, has_earpiece: bool) {
+        let count =
+            [self.has_recent_record(now) && is_present, has_earpiece].map(u8::from).iter().sum();
+        if count < std::mem::replace(&mut self.hearing_sign_count, count)
+            && self.has_device_fault
+            && self.alarm == AlarmState::Acknowledged
+        {
+            self.alarm = AlarmState::Inactive;
+        }
     }
 
     /// Returns whether speech is not known to pass in both directions.

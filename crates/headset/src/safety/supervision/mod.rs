@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use quayvox_protocol::access::{DeviceFaults, Reachability};
 use quayvox_protocol::datagram::{
-    DatagramWriter, Echo, EchoList, FIXED_SPEECH_DELAY, FrameAge, MemberRole, Stamp, StreamId,
-    SupervisionRecord,
+    DatagramWriter, ECHO_TIMEOUT, Echo, EchoList, FIXED_SPEECH_DELAY, FrameAge, MemberRole, Stamp,
+    StreamId, SupervisionRecord,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, Revision, Route, UserId, Verdict, View};
@@ -144,7 +144,8 @@ impl Supervision {
                 Some(selected) if selected == channel => MemberRole::Speaker,
                 Some(_) => MemberRole::OtherChannelSelected,
             };
-            OwnState { user: view.user.id, role, alarms_from }
+            let has_speak_right = view.get_speak_right(view.user.id, channel).is_some();
+            OwnState { user: view.user.id, role, has_speak_right, alarms_from }
         }
     }
 
@@ -208,6 +209,13 @@ impl Supervision {
         }
     }
 
+    /// `is_heard` says whether this headset gets the emergency of a user.
+    pub fn resolve_emergency_cuts(&mut self, now: LocalTime, is_heard: impl Fn(UserId) -> bool) {
+        self.channels
+            .values_mut()
+            .for_each(|channel| channel.resolve_emergency_cuts(now, &is_heard));
+    }
+
     /// Returns whether the absence of the member from `channel` is unplanned.
     pub fn is_expected(&self, (channel, user, device_tag): DroppedMember) -> bool {
         self.channels.get(&channel).is_some_and(|channel| channel.is_expected(user, device_tag))
@@ -253,6 +261,11 @@ impl Supervision {
 
     pub fn record_sent(&mut self, captured_at: LocalTime, stamp: &Stamp) {
         self.last_sequence = stamp.sequence;
+        if stamp.route.channel.get_alert_sender() == Some(stamp.route.talker) {
+            self.channels
+                .values_mut()
+                .for_each(|channel| channel.record_emergency_frame(captured_at));
+        }
         if let Some(channel) = self.channels.get_mut(&stamp.route.channel) {
             channel.record_sent(captured_at, stamp);
             if !channel.sends_records() {
@@ -316,6 +329,8 @@ impl Supervision {
                 has_device_fault: stops_speech(local.device_faults, role),
                 is_talking: is_talking && last_sequence == self.last_sequence,
                 is_broadcast: channel.is_broadcasting(now),
+                is_cut_by_emergency: (channel.cut_by_emergency_at)
+                    .is_some_and(|time| now - time < ECHO_TIMEOUT),
                 last_sequence,
                 sent_mask: channel.sent_frames.get_mask(last_sequence) as u64,
                 echoes: channel.build_echoes(now),

@@ -47,6 +47,7 @@ pub struct Testbed {
     pub clients: Vec<Client>,
     /// The relays of site 0, then those of site 1. A killed relay is `None`.
     pub relays: Vec<Option<Relay>>,
+    pub relay_disks: Vec<DiskState>,
     pub is_partitioned: bool,
     pub is_control_up: bool,
     pub wan_delay: Duration,
@@ -93,8 +94,9 @@ fn build_setup_change(client_count: usize, relays_per_site: usize) -> Change {
     Change { operations }
 }
 
-fn complete_writes(now: LocalTime, node: &mut impl Persistent) {
-    while node.poll_write().is_some() {
+fn complete_writes(now: LocalTime, node: &mut impl Persistent, disk: &mut DiskState) {
+    while let Some(batch) = node.poll_write() {
+        batch.apply_to(&mut disk.entries);
         node.handle_write_result(now, Ok(()));
     }
 }
@@ -115,6 +117,7 @@ impl Testbed {
             step_duration: Duration::from_micros(500),
             clients: Vec::new(),
             relays: (0..2 * relays_per_site).map(|_| None).collect(),
+            relay_disks: vec![DiskState::default(); 2 * relays_per_site],
             is_partitioned: false,
             is_control_up: true,
             wan_delay: Duration::from_millis(15),
@@ -173,8 +176,10 @@ impl Testbed {
             if self.now.as_micros().is_multiple_of(BLOCK_DURATION.as_micros() as u64) {
                 self.clients.iter_mut().for_each(|client| client.exchange_block(self.now));
             }
-            complete_writes(self.now, &mut self.control);
-            self.relays.iter_mut().flatten().for_each(|relay| complete_writes(self.now, relay));
+            complete_writes(self.now, &mut self.control, &mut DiskState::default());
+            for (relay, disk) in self.relays.iter_mut().zip(&mut self.relay_disks) {
+                relay.iter_mut().for_each(|relay| complete_writes(self.now, relay, disk));
+            }
             self.serve_headset_requests();
             for relay in self.relays.iter_mut().flatten() {
                 while relay.poll_event().is_some() {}
@@ -265,11 +270,16 @@ impl Testbed {
 
     /// Starts a relay with an empty disk.
     pub fn start_relay(&mut self, index: usize) {
+        self.start_relay_on_disk(index, DiskState::default());
+    }
+
+    pub fn start_relay_on_disk(&mut self, index: usize, disk: DiskState) {
+        self.relay_disks[index] = disk.clone();
         let node = NodeId(index as u32 + 2);
         let mut config = RelayConfig::new(node, SimulatedKeyring::new(Signer::Relay(node)));
         config.seed_controls.push((NodeId(1), Host::Control.get_address()));
         let seed = self.now.as_micros() + index as u64;
-        self.relays[index] = Some(Relay::new(config, DiskState::default(), seed, self.now));
+        self.relays[index] = Some(Relay::new(config, disk, seed, self.now));
     }
 
     pub fn kill_relay(&mut self, index: usize) {

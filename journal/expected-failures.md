@@ -19,11 +19,11 @@ sweep's worst point was 6.7 below repair off. Hidden talkers on MCS 0 to 1 lose 
 
 | Case | Argument |
 | --- | --- |
-| A control node resumes from a memory snapshot | Its disk and memory equal those of a node that was only paused. With the other holder of a change down, the remaining majority cannot tell the two apart, and must serve in the second case. It needs a counter outside the machine |
+| A control node resumes from a memory snapshot | Its disk and memory equal those of a node that was only paused. With the other holder of a change down, the remaining majority cannot tell the two apart, and must serve in the second case. It needs a counter outside the machine, such as a VM generation id, which was not tried |
 | A majority reboots while a voter stays down | The converse: a reboot leaves the same evidence as a rollback, and the absent voter may hold the only copy of a change. Serving would break promise 1 |
-| Two control nodes start with different clocks | One slow clock and one fast clock give the same two samples. Taking the later one would run schedules early |
-| A directory of 0.1.0 from another cluster, with equal names and addresses | Formats 1 and 2 store no cluster id |
+| Two control nodes start with different clocks | One slow clock and one fast clock give the same two samples. Taking the later one would run schedules early. Relays' clocks could break the tie, which was not tried |
+| A directory of 0.1.0 from another cluster, with equal names and addresses | Formats 1 and 2 store no cluster id. Verifying a stored signature at the migration might decide it, and was not tried |
 | A pooled device has lost its state, with no majority | Nothing on it says whether its holder had signed out, and sign-ins need a majority |
-| A crash before a selection is stored | The restarted headset has the same state as one whose user never selected. The alternative is no speech until the write ends, which a failing disk makes permanent |
+| A crash before a selection is stored | The restarted headset has the same state as one whose user never selected. Withholding speech until the write ends would not stop the old channel from returning |
 | 5% loss as 40 ms outages, on site with one link | The network has 28 ms of the 60, so a frame sent early in an outage cannot be on time. Between sites there is room, and that case has a test |
-| An unplugged analogue jack with no detection | The device reports nothing. A muted mixer and a suspended page could be detected, and remain open |
+| An unplugged analogue jack with no detection | The device reports nothing. A muted mixer could be detected |

@@ -12,6 +12,7 @@ use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
 use super::administration_log::DroppedRecords;
 use super::badges::StoredBadges;
+use super::displaced_headsets::DisplacedHeadsets;
 use super::keys::{KeyColumns, KeyResult};
 use crate::*;
 
@@ -90,6 +91,8 @@ struct StateRecord {
     dropped_administration_records: Option<DroppedRecords>,
     #[prost(uint32, repeated, tag = 94)]
     unenrolled_nodes: Vec<u32>,
+    #[prost(message, optional, tag = 95)]
+    displaced_headsets: Option<DisplacedHeadsets>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -159,6 +162,7 @@ impl State {
             voices: self.voices.iter_records().cloned().collect(),
             schedules: clone_records(self.schedules.records.values()),
             displaced_schedules: self.displaced_schedules.clone().into_iter().collect(),
+            displaced_headsets: self.displaced_headsets.as_deref().cloned(),
             rules_version: self.rules_version,
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
@@ -219,6 +223,7 @@ impl State {
                 records: index_records(record.schedules, |schedule| schedule.id.clone()),
             },
             displaced_schedules: record.displaced_schedules.into_iter().collect(),
+            displaced_headsets: record.displaced_headsets.map(Arc::new),
             rules_version: record.rules_version,
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),

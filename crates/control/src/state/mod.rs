@@ -11,6 +11,7 @@ mod badges;
 mod certificates;
 mod changes;
 mod digests;
+mod displaced_headsets;
 mod encoding;
 mod enrolments;
 mod headset_commands;
@@ -80,6 +81,7 @@ pub struct State {
     pub schedules: Schedules,
     /// The due time, by id, of each pending schedule that a restore removed and nobody cancelled.
     displaced_schedules: OrdMap<String, i64>,
+    displaced_headsets: Option<Arc<displaced_headsets::DisplacedHeadsets>>,
     /// The greatest `Request::rules_version` that every control node is known to implement.
     pub(crate) rules_version: u32,
     pub audit: AuditLog,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quayvox_protocol::distribution::Update;
 use quayvox_routing::{Lineage, NodeId, Revision, SiteId, Snapshot, UserId, Version};
 
+use super::displaced_headsets::DisplacedHeadsets;
 use super::revocations::{adopt_revocations, build_recovery_update, retain_records};
 use super::validation::reject_as_invalid;
 use crate::*;
@@ -35,8 +36,24 @@ impl State {
         }
         let keeps_backup_credentials = restore.restores_removed_users && !is_ancestor;
         let mut snapshot = running.snapshot.restore_routes(&restored.snapshot, lineage);
+        let revived = running.displaced_headsets.take_if(|displaced| {
+            restore.restores_removed_users
+                && !is_foreign
+                && displaced.covers_backup(&restored.snapshot)
+        });
         if request.rules_version > 0 {
-            running.keep_running_headsets(&mut snapshot, keeps_backup_credentials);
+            running.keep_running_headsets(
+                &mut snapshot,
+                keeps_backup_credentials && revived.is_none(),
+            );
+        }
+        if let Some(revived) = revived {
+            revived.revive_headsets(&mut snapshot);
+        }
+        restored.displaced_headsets = running.displaced_headsets.take();
+        if is_foreign && restored.displaced_headsets.is_none() {
+            restored.displaced_headsets =
+                DisplacedHeadsets::new(&self.snapshot, &snapshot).map(Arc::new);
         }
         restored.badges.keep_running_badges(
             &mut snapshot,
@@ -77,8 +94,12 @@ impl State {
         restored.rules_version = self.rules_version;
         restored.voices = self.voices.clone();
         restored.results = self.results.clone();
-        restored.alerts =
-            restored.alerts.iter_records().chain(self.alerts.iter_records()).collect();
+        let mut alert_logs = [&restored.alerts, &self.alerts];
+        if request.has_version_3_rules() {
+            // The first record's times stay, and the running ones may have been corrected.
+            alert_logs.reverse();
+        }
+        restored.alerts = alert_logs.into_iter().flat_map(AlertLog::iter_records).collect();
         if request.has_format_3_rules() {
             restored.administration_log.merge_records(&self.administration_log);
         }

@@ -166,3 +166,41 @@ fn preview_of_a_sign_out_ends_only_that_session() {
     let has_ended = |id| old.lists_session_end(id) || old.sessions.has_ended(id, "dora", start);
     assert_eq!(["a", "b"].map(has_ended), [true, false]);
 }
+
+#[test]
+fn restore_keeps_the_corrected_time_of_an_emergency() {
+    let record_alert = |state: &mut State, time_ms, is_correction| {
+        let record = AlertRecord { is_correction, ..AlertRecord::new(time_ms, Default::default()) };
+        apply_command(state, Command::RecordAlerts(AlertRecords { records: vec![record] }))
+            .unwrap();
+    };
+    let mut state = create_state();
+    record_alert(&mut state, 9000, false);
+    let restore = Restore { backup: state.encode().into(), ..Default::default() };
+    record_alert(&mut state, 5000, true);
+    apply_command(&mut state, Command::Restore(restore)).unwrap();
+    assert_eq!(
+        Vec::from_iter(state.alerts.iter_records().map(|record| record.raised_at_ms)),
+        [5000]
+    );
+}
+
+#[test]
+fn own_backup_revives_exactly_the_headsets_that_a_foreign_restore_removed() {
+    let mut state = create_state();
+    let enrol = |user: &str, headset| Operation::from(AddHeadset { user: user.into(), headset });
+    apply_command(&mut state, &Change::from_iter([enrol("anna", 1), enrol("bo", 2)])).unwrap();
+    let own = state.clone();
+    let revocation = RevokeHeadset { user: "bo".into(), headset: 2 }.into();
+    apply_command(&mut state, &Change::from_iter([revocation, enrol("bo", 3)])).unwrap();
+    let mut foreign = State::new(&crate::tests::cluster::build_snapshot(1), "other");
+    apply_command(&mut foreign, build_command(Operation::add_user("carl"))).unwrap();
+    for (backup, restores_removed_users) in [(foreign, false), (own, true)] {
+        let restore =
+            Restore { backup: backup.encode().into(), min_lineage: 0, restores_removed_users };
+        apply_command(&mut state, Command::Restore(restore)).unwrap();
+        state = State::decode(&state.encode()).unwrap();
+    }
+    let get_headsets = |name| state.snapshot.find_user(name).unwrap().headsets.clone();
+    assert_eq!(["anna", "bo"].map(get_headsets), [[HeadsetId(1)], [HeadsetId(3)]]);
+}

@@ -1,0 +1,12 @@
+# After a mistaken restore, the own backup did not bring headsets back
+
+**Found by** a tester's reading of the code. After another cluster's backup, `--revive-removed-users` gave no headset to a user
+whose id that backup had, and gave the others their revoked ones.
+
+**Cause.** The first restore replaced the audit log, which shows the headsets at a user's removal.
+
+**Fix.** Such a restore stores the headsets that it removes, and that option revives exactly those.
+
+**Limit.** Badges and audit records after the own backup do not return.
+
+**Test.** `own_backup_revives_exactly_the_headsets_that_a_foreign_restore_removed`.

@@ -61,7 +61,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         quayvox_control_server::restore_disk(&config, &backup_path, &arguments.new_addresses)?;
         for path in [&config.credentials, &config.data_dir, &config.runtime_dir] {
             if path.exists() {
-                quayvox_node::ownership::inherit_owner(path)?;
+                quayvox_node::ownership::inherit_owner(&path.canonicalize()?)?;
             }
         }
         println!("Restored {}. Now start all control nodes.", config.data_dir.display());

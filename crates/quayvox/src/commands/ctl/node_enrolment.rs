@@ -58,7 +58,7 @@ pub async fn enrol_node(options: EnrolOptions, is_json: bool) -> anyhow::Result<
     NodeDescription { runtime_dir, monitoring_listen, ..description }
         .build_config()
         .save(&config_path)?;
-    quayvox_node::ownership::inherit_owner(&directory)?;
+    quayvox_node::ownership::inherit_owner(&directory.canonicalize()?)?;
     if is_json {
         let config = config_path.to_string_lossy();
         let report = serde_json::json!({"name": node.name, "role": node.role, "config": config});

@@ -21,6 +21,7 @@ pub fn format_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
+    let rows = rows.into_iter().map(|row| row.map(|cell| cell.replace(char::is_control, " ")));
     let rows: Vec<_> = std::iter::once(header.map(String::from)).chain(rows).collect();
     let widths: [usize; N] = std::array::from_fn(|column| {
         rows.iter().map(|row| row[column].chars().count()).max().unwrap_or_default()
@@ -45,4 +46,9 @@ pub fn format_flags(flags: &[(bool, &str)]) -> String {
 /// Formats `time` in the system's time zone, in a form that `--at` accepts.
 pub fn format_time(time: Timestamp) -> String {
     time.to_zoned(TimeZone::system()).strftime("%FT%T%:z").to_string()
+}
+
+#[test]
+fn table_replaces_control_characters() {
+    assert_eq!(format_table(["TEXT"], [["a\u{1b}[2J\nb".into()]]), "TEXT\na [2J b");
 }

@@ -122,10 +122,12 @@ impl EffectTracker {
         let (oldest, mut former) =
             (evidence.get_oldest_revision(after), evidence.former_headsets.clone());
         former.record_snapshot(before, || oldest);
+        // A lagging relay still trusts a removed node.
+        let removes_node =
+            before.topology.nodes.keys().any(|id| !after.topology.nodes.contains_key(id));
         let mut tracker = Self {
-            has_unknown_headsets: subjects
-                .iter()
-                .any(|subject| former.is_incomplete(*subject, oldest)),
+            has_unknown_headsets: removes_node
+                || subjects.iter().any(|subject| former.is_incomplete(*subject, oldest)),
             subjects: subjects.clone(),
             drained_relays: Vec::from_iter(change.operations.iter().filter_map(|operation| {
                 match operation {

@@ -31,6 +31,10 @@ pub(super) struct Lifecycle {
 }
 
 impl Lifecycle {
+    pub fn new(removed_at: Option<Revision>) -> Self {
+        Self { removed_at, ..Self::default() }
+    }
+
     pub fn is_current(&self) -> bool {
         self.readiness.is_current
     }
@@ -120,6 +124,7 @@ impl Coordinator {
                 self.send_to_headset(connection, RelayMessage::Drain(()));
             }
         }
+        self.replica.store.set_removal(self.lifecycle.removed_at);
         if self.lifecycle.is_removed() {
             // Its peers have dropped its trunks, so it cannot forward while its headsets leave.
             for connection in self.sessions.collect_connections() {

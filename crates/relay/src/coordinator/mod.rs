@@ -88,13 +88,14 @@ impl Coordinator {
             valid_counts.contains(&worker_count),
             "worker_count must be in {valid_counts:?}, got {worker_count}"
         );
+        let replica = replica::Replica::new(now, &disk, config.keyring.clone());
         let mut coordinator = Self {
             incarnation: seed,
             snapshot: None,
             topology_slices: Default::default(),
             pending: Default::default(),
-            lifecycle: Default::default(),
-            replica: replica::Replica::new(now, &disk, config.keyring.clone()),
+            lifecycle: lifecycle::Lifecycle::new(replica.store.get_removal()),
+            replica,
             stated_rights: stated_rights::StatedRights::new(config.keyring.clone()),
             catch_up: catch_up::CatchUp::new(config.node),
             sessions: sessions::Sessions::new(worker_count),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
+use quayvox_protocol::access::WireRevision;
 use quayvox_protocol::distribution::RejectionDigests;
 use quayvox_protocol::signing::{Keyring, RevisionSignature, VerifyRevisionError};
 use quayvox_protocol::storage::{DiskState, Entries, WriteError, WriteOperation};
@@ -19,6 +20,8 @@ use super::replica::Routes;
 const FORMAT_VERSION: u8 = 1;
 const FORMAT_KEY: &[u8] = b"format";
 const REJECTIONS_KEY: &[u8] = b"rejections";
+/// Empty once a restore has brought the relay back.
+const REMOVAL_KEY: &[u8] = b"removal";
 /// Followed by the delta's big-endian version.
 const DELTA_KEY_PREFIX: &[u8] = b"delta/";
 const DELTA_KEY_END: &[u8] = b"delta0";
@@ -59,6 +62,8 @@ pub(super) struct Store {
     unwritten_deltas: Vec<Delta>,
     rejections: RejectionDigests,
     has_unwritten_rejections: bool,
+    removed_at: Option<Revision>,
+    has_unwritten_removal: bool,
     /// The encoded emergency alerts.
     unwritten_alerts: Option<Vec<u8>>,
     writing_alerts: Option<Vec<u8>>,
@@ -124,6 +129,8 @@ impl Store {
         };
         self.rejections =
             RejectionDigests::decode(entries.get(REJECTIONS_KEY).cloned().unwrap_or_default())?;
+        let removal = entries.get(REMOVAL_KEY).filter(|bytes| !bytes.is_empty()).cloned();
+        self.removed_at = removal.map(WireRevision::decode).transpose()?.map(Into::into);
         deltas.retain(|delta| delta.get_revision() <= routes.revision);
         self.loaded_deltas = deltas;
         Ok(Some(routes))
@@ -152,6 +159,17 @@ impl Store {
             || rejections.administration_time_ms > known_time_ms
         {
             self.has_unwritten_rejections = true;
+            self.request_write();
+        }
+    }
+
+    pub fn get_removal(&self) -> Option<Revision> {
+        self.removed_at
+    }
+
+    pub fn set_removal(&mut self, removed_at: Option<Revision>) {
+        if std::mem::replace(&mut self.removed_at, removed_at) != removed_at {
+            self.has_unwritten_removal = true;
             self.request_write();
         }
     }
@@ -218,6 +236,11 @@ impl Store {
         if std::mem::take(&mut self.has_unwritten_rejections) {
             operations.push(create_put(REJECTIONS_KEY, self.rejections.encode_to_vec()));
         }
+        if std::mem::take(&mut self.has_unwritten_removal) {
+            let encoded =
+                self.removed_at.map(|revision| WireRevision::from(revision).encode_to_vec());
+            operations.push(create_put(REMOVAL_KEY, encoded.unwrap_or_default()));
+        }
         self.writing_alerts = self.unwritten_alerts.take();
         operations.extend(self.writing_alerts.clone().map(|alerts| create_put(ALERTS_KEY, alerts)));
         Some(operations)
@@ -233,7 +256,7 @@ impl Store {
             tracing::error!(%error, "routes continue to apply in memory; retrying in {RETRY_DELAY:?}");
             self.retry_at = Some(now + RETRY_DELAY);
             self.unwritten_alerts = self.unwritten_alerts.take().or(self.writing_alerts.take());
-            self.has_unwritten_rejections = true;
+            (self.has_unwritten_rejections, self.has_unwritten_removal) = (true, true);
             self.request_snapshot_write();
         }
         self.writing_revision.take()

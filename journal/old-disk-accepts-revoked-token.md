@@ -8,6 +8,6 @@
 
 A rebooted relay becomes current only through a current node, so this also covers a relay on an old disk (`--case old`).
 
-**Still open.** Old disks on every control node and every running relay look like [a power cut](power-cut-with-dead-relay-hides-emergency.md).
+**Still open.** Old disks on a majority of control nodes, with the others down, and on every running relay look like [a power cut](power-cut-with-dead-relay-hides-emergency.md).
 
 **Test.** `testing/processes/cases/history/old-disk-accepts-revoked-token.py`.

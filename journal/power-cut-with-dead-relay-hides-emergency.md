@@ -6,9 +6,13 @@ one relay stayed down; the API refused alerts and the status. 0.2.0 served them.
 **Cause.** The control nodes waited for every relay, and authenticated only with a current relay. A rebooted relay becomes current
 only through a current control node.
 
-**Fix.** Once every voter has answered, a node also authenticates if it hears a relay of each site, and their newest revision is
-its own.
+**Fix.** A node also authenticates if it hears a majority of voters and a relay that kept its disk, and it has the revocations of each.
 
-**Cost.** As in 0.2.0, a revoked token works if every control disk and every running relay has rolled back.
+**First attempt.** It required every voter and a relay of each site, as 0.2.0 did. A second test showed that a dead site or voter still hid
+emergencies.
 
-**Test.** `testing/processes/cases/history/power-cut-with-dead-relay-hides-emergency.py`.
+**Cost.** A revoked token works if every running control node and relay has rolled back, because that looks the same.
+
+**Still open.** A rebooted minority whose relays have all rebooted refuses, or one old host would revive a token.
+
+**Test.** `testing/processes/cases/history/power-cut-with-dead-relay-hides-emergency.py`, and `suspects/power-cut-with-dead-site-hides-emergency.py`.

@@ -214,6 +214,9 @@ pub struct SessionRevocation {
     /// `None` means every session of `account`.
     #[prost(string, optional, tag = 2)]
     pub id: Option<String>,
+    /// With no `id`, the version's digest identifies `account`. Older entries replay without that.
+    #[prost(bool, tag = 3)]
+    pub has_account_digest: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -42,11 +42,12 @@ pub fn describe_gap((after, last): (Revision, Revision)) -> AuditGap {
     // A restore under version 0.2.0 went back to its backup's version.
     let (first_version, last_version) =
         (Version(after.version.0 + 1).min(last.version), last.version);
+    let lineage = last.lineage;
     let summary = format!(
-        "gap: versions {first_version} to {last_version} have no audit record here; they were archived, \
-         or lost in a rollback, a restore or disk damage"
+        "gap: versions {first_version} to {last_version} of lineage {lineage} have no audit record \
+         here; they were archived, or lost in a rollback, a restore or disk damage"
     );
-    AuditGap { first_version, last_version, lineage: last.lineage, summary }
+    AuditGap { first_version, last_version, lineage, summary }
 }
 
 /// Returns `text` in a form that a spreadsheet does not evaluate.

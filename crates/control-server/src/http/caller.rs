@@ -8,7 +8,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use quayvox_api::types::ErrorCode;
 use quayvox_control::{
-    AccessRole, Account, Command, Credential, Request, SignInSession, SiteLimit, State,
+    AccessRole, Account, Command, Credential, Request, SignInSession, SiteLimit, State, Status,
     TOKEN_ACTOR_PREFIX, Token,
 };
 use quayvox_protocol::distribution::STATUS_INTERVAL;
@@ -86,17 +86,28 @@ impl NodeState {
                 .evidence
                 .find_newest_revision()
                 .is_some_and(|newest| newest <= self.snapshot.revision)
-            || (!self.status.is_recovering && self.is_confirmed_by_each_site())
+            || self.is_confirmed_by_majority()
     }
 
-    /// After a reboot of every node, no relay is current while one is missing. Every voter has then
-    /// answered a node that is not recovering, and one relay of each site must agree with it.
-    fn is_confirmed_by_each_site(&self) -> bool {
-        let (topology, own) = (&self.snapshot.topology, Some(self.snapshot.revision));
-        let relays = topology.iter_nodes(Role::Relay);
-        let reports = relays.filter_map(|relay| self.soft.get_relay_report(relay.id));
-        self.evidence.collect_unreachable_sites(topology).is_empty()
-            && reports.filter_map(|report| report.revision).map(Revision::from).max() == own
+    /// After a reboot of every node, no relay is current while a voter or a relay is missing. A
+    /// majority of voters and a relay that kept its disk must then answer, and none may be ahead.
+    fn is_confirmed_by_majority(&self) -> bool {
+        let Status { peers, voters, is_recovering, .. } = &self.status;
+        let peers = peers.iter().filter(|peer| voters.contains(&peer.node));
+        let revisions = peers.filter_map(|peer| peer.revision);
+        let mut revisions =
+            Vec::from_iter(revisions.filter(|revision| *revision != Revision::default()));
+        let has_majority = 2 * (revisions.len() + 1) > voters.len();
+        let relays = self.snapshot.topology.iter_nodes(Role::Relay);
+        let reports =
+            Vec::from_iter(relays.filter_map(|relay| self.soft.get_relay_report(relay.id)));
+        revisions.extend(reports.iter().filter_map(|report| report.revision).map(Revision::from));
+        // A relay of version 0.2.0 does not show whether it kept its disk.
+        has_majority
+            && reports
+                .iter()
+                .any(|report| report.administration_time_ms.is_some() || !is_recovering)
+            && revisions.iter().max() <= Some(&self.get_credential_state().snapshot.revision)
     }
 }
 

@@ -114,7 +114,12 @@ async fn revoke_session(
         }
         _ => return Err(HttpError::invalid("exactly one of id and account must be set")),
     };
-    caller.submit_command(&key, Command::RevokeSessions(SessionRevocation { account, id })).await?;
+    caller
+        .submit_command(
+            &key,
+            Command::RevokeSessions(SessionRevocation { account, id, has_account_digest: true }),
+        )
+        .await?;
     Ok(describe_valid_sessions(&caller, &caller.get_state()))
 }
 

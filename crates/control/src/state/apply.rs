@@ -163,7 +163,7 @@ impl State {
                 }
                 format!("end session {} of {:?}", session.id, session.account)
             }
-            Command::RevokeSessions(SessionRevocation { account, id }) => {
+            Command::RevokeSessions(SessionRevocation { account, id, .. }) => {
                 is_revocation = true;
                 sessions.revoke_sessions(
                     Some(account),

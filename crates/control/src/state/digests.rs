@@ -30,6 +30,7 @@ pub(super) fn compute_fingerprint(request: &Request) -> u32 {
         Command::Schedule(schedule) => {
             (schedule.due_at_ms, schedule.name_ids, schedule.needs_admin) = Default::default()
         }
+        Command::RevokeSessions(revocation) => revocation.has_account_digest = false,
         Command::Restore(restore) => restore.min_lineage = 0,
         _ => {}
     }

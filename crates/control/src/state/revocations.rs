@@ -17,11 +17,12 @@ use quayvox_protocol::distribution::Update;
 use quayvox_routing::{RecoveryUpdate, Snapshot, UserId, fold_name};
 
 use super::digests::{digest_bytes, digest_request};
+use super::sessions::ALL_ACCOUNTS;
 use crate::*;
 
 /// Set in the request digest of a version that ends a session.
 const SESSION_END_BITS: u64 = 0xffff;
-/// The request digest of a version that ends all sessions of an account.
+/// The request digest of a version that ends all sessions of an account, without identifying it.
 const ALL_SESSIONS_DIGEST: u64 = u64::MAX;
 /// No password matches it.
 pub(super) const DISABLED_PASSWORD_HASH: &str = "disabled";
@@ -163,6 +164,10 @@ fn digest_session(id: &str) -> u64 {
     digest_bytes(id.as_bytes()) | SESSION_END_BITS
 }
 
+fn digest_account_sessions(name: &str) -> u64 {
+    digest_session(&format!("account {}", fold_name(name)))
+}
+
 /// Returns what relays store with the version of `request`.
 pub(super) fn build_recovery_update(
     state: &State,
@@ -176,6 +181,13 @@ pub(super) fn build_recovery_update(
         }
         Some(Command::PutSession(session)) if request.has_format_3_rules() => {
             (digest_session(&session.id), lists_sessions())
+        }
+        Some(Command::RevokeSessions(SessionRevocation {
+            account,
+            id: None,
+            has_account_digest: true,
+        })) if request.has_version_3_rules() => {
+            (digest_account_sessions(account), lists_sessions())
         }
         Some(Command::RevokeSessions(SessionRevocation { id, .. })) => {
             (id.as_deref().map_or(ALL_SESSIONS_DIGEST, digest_session), lists_sessions())
@@ -223,14 +235,14 @@ impl State {
     /// sign-out does not end each session that has no record: see [`Self::lists_session_end`].
     pub(crate) fn preview_revocations(&mut self, snapshot: Snapshot) {
         let base = std::mem::replace(&mut self.snapshot, snapshot);
-        let cutoffs = self.sessions.cutoffs.clone();
+        let cutoff = self.sessions.cutoffs.get(ALL_ACCOUNTS).copied().unwrap_or_default();
         adopt_revocations(self, &base);
         let mut requests = self.snapshot.recovery.iter_requests(self.snapshot.revision);
         let end = requests.find(|(revision, digest)| {
             *revision == base.revision || *digest == ALL_SESSIONS_DIGEST
         });
         if end.is_some_and(|(revision, _)| revision == base.revision) {
-            self.sessions.cutoffs = cutoffs;
+            self.sessions.cutoffs.insert(ALL_ACCOUNTS.into(), cutoff);
         }
     }
 
@@ -296,6 +308,14 @@ pub(super) fn adopt_revocations(state: &mut State, base: &Snapshot) {
         let has_ended =
             |session: &SignInSession| request_digests.contains(&digest_session(&session.id));
         sessions.revoke_sessions(None, *newest, has_ended);
+        let revisions = BTreeMap::from_iter(
+            session_ends.iter().rev().map(|(revision, digest)| (digest, revision)),
+        );
+        for name in principals.accounts.keys() {
+            if let Some(revision) = revisions.get(&digest_account_sessions(name)) {
+                sessions.revoke_sessions(Some(name), **revision, |_| true);
+            }
+        }
     }
 
     if snapshot.recovery.credential_list == base.recovery.credential_list {

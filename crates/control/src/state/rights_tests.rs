@@ -41,8 +41,13 @@ fn ended_sessions_stay_ended_after_a_rollback() {
     for session in &sessions[..2] {
         apply_command(&mut old, Command::PutSession(session.clone())).unwrap();
     }
-    let build_revocation =
-        |id| Command::RevokeSessions(SessionRevocation { account: ACCOUNT_NAME.into(), id });
+    let build_revocation = |id| {
+        Command::RevokeSessions(SessionRevocation {
+            account: ACCOUNT_NAME.into(),
+            id,
+            ..Default::default()
+        })
+    };
     for (command, expected, expected_after_rollback) in [
         (build_sign_out(&sessions[0]), [false, true, true], [false, true, false]),
         (build_revocation(Some("first".into())), [false, true, false], [false, true, false]),

@@ -12,7 +12,7 @@ use crate::*;
 /// Unexpired records of one account. Beyond this, the oldest unrevoked one is no longer listed.
 const MAX_SESSION_COUNT: usize = 1000;
 /// The key in `cutoffs` that applies to every account.
-const ALL_ACCOUNTS: &str = "";
+pub(super) const ALL_ACCOUNTS: &str = "";
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SignInSessions {

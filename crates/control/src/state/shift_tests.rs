@@ -204,7 +204,8 @@ fn a_site_limit_covers_devices_and_patches_but_not_their_side_effects() {
 #[test]
 fn a_browser_route_ends_in_the_version_that_ends_its_right() {
     let update = |role, sites, password_hash| Some(put_desk(role, sites, password_hash));
-    let sign_out = Command::RevokeSessions(SessionRevocation { account: "desk".into(), id: None });
+    let sign_out =
+        Command::RevokeSessions(SessionRevocation { account: "desk".into(), ..Default::default() });
     for (command, expected_channel_count) in [
         (update(AccessRole::Dispatcher, &[0][..], ""), Some(1)),
         (update(AccessRole::Dispatcher, &[0, 1], "other"), None),

@@ -36,11 +36,13 @@ pub(super) struct Budget {
     pub max_delay: Duration,
     /// How long before its play time a frame must arrive: the pipeline delay plus half a block.
     pub lead_time: Duration,
+    /// How much longer than half a block the arriving frame waits for the next block.
+    pub excess_wait: Duration,
 }
 
 impl Budget {
     fn is_late(&self, age: Duration) -> bool {
-        age + self.lead_time > self.deadline
+        age + self.lead_time + self.excess_wait > self.deadline
     }
 }
 
@@ -103,7 +105,7 @@ impl ArrivalEstimator {
         }
         self.late_bitmap = self.late_bitmap << 1 | u128::from(is_late);
         // One stall raises the peak by at most three frames.
-        self.peak_age = age
+        self.peak_age = (age + budget.excess_wait)
             .min(self.peak_age.max(budget.deadline) + FRAME_DURATION * 3)
             .max(self.peak_age.saturating_sub(FRAME_DURATION / 100));
         let count_late =
@@ -118,9 +120,10 @@ impl ArrivalEstimator {
         if is_late {
             // Jitter makes short runs too, but then most late frames lie outside the run.
             let is_step = self.late_run_length >= MIN_STEP_RUN_LENGTH.max(late_count * 2 / 3);
+            // `late_count` outlasts an episode, which a single late frame must not resume.
             self.is_extended |= is_step
-                || late_count >= EXTENSION_LATE_COUNT
-                || self.remaining_batched_frames > 0 && count_late(RESTORATION_COUNT) >= 2;
+                || (late_count >= EXTENSION_LATE_COUNT || self.remaining_batched_frames > 0)
+                    && count_late(RESTORATION_COUNT) >= 2;
         } else if self.late_bitmap.trailing_zeros() >= restoration_count {
             (self.is_extended, self.peak_age) = (false, age);
         }
@@ -169,7 +172,9 @@ impl ArrivalEstimator {
         let nacks = plan.schedule_nacks(overdue_age, max_age);
         let grace = self.get_grace();
         if self.is_extended || !grace.is_zero() && budget.kind == Deadline::OnSite {
-            return (DelayTarget { target: limit, limit, grace }, nacks);
+            // An extended delay decays, which can move a frame's start into a rendered block.
+            let margin = MIN_SPREAD * self.is_extended.into();
+            return (DelayTarget { target: limit.saturating_sub(margin), limit, grace }, nacks);
         }
 
         let held_age = match budget.kind {
@@ -208,6 +213,7 @@ mod tests {
         deadline: Duration::from_millis(53),
         max_delay: Duration::from_millis(290),
         lead_time: Duration::from_millis(9),
+        excess_wait: Duration::ZERO,
     };
 
     #[derive(Default)]
@@ -297,6 +303,15 @@ mod tests {
             stream.record_arrivals([40]);
             assert!(!stream.arrivals.is_extended);
         }
+    }
+
+    #[test]
+    fn one_late_frame_does_not_resume_an_episode_that_has_ended() {
+        let mut stream = Stream::default();
+        stream.record_arrivals([50; 50]);
+        stream.record_arrivals([40; 30]);
+        stream.record_arrivals([50]);
+        assert!(!stream.arrivals.is_extended);
     }
 
     #[test]

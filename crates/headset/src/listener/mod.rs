@@ -114,6 +114,7 @@ impl Listener {
             return;
         }
         let budget = self.compute_budget(
+            now,
             Deadline::from_sites(stamp.site, connections.get_local_site()),
             capture,
         );
@@ -177,7 +178,14 @@ impl Listener {
             .max(MIN_NETWORK_BUDGET)
     }
 
-    fn compute_budget(&self, deadline: Deadline, capture: CaptureTime) -> Budget {
+    /// Returns the time from `now` until the start of the next block that can be rendered.
+    fn compute_block_wait(&self, now: LocalTime) -> Duration {
+        let offset = self.rendered_until.signed_micros_since(now);
+        let phase = offset.checked_rem_euclid(self.block_duration.as_micros() as i64);
+        Duration::from_micros(offset.max(phase.unwrap_or(0)) as u64)
+    }
+
+    fn compute_budget(&self, now: LocalTime, deadline: Deadline, capture: CaptureTime) -> Budget {
         let clock_error = Duration::from_micros(capture.error_micros.into());
         let max_clock_margin = if deadline == Deadline::OnSite {
             ON_SITE_CLOCK_MARGIN
@@ -195,6 +203,7 @@ impl Listener {
                 .max(min_delay),
             max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + AGE_MARGIN),
             lead_time,
+            excess_wait: self.compute_block_wait(now).saturating_sub(self.block_duration / 2),
         }
     }
 

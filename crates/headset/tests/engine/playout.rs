@@ -254,7 +254,6 @@ fn a_revoked_listener_discards_its_buffered_frames() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_steady_delay_near_the_deadline_drops_no_frame() {
     for delay_tenths_ms in (200..300).step_by(2) {
         let mut testbed = Testbed::start(2);
@@ -267,6 +266,6 @@ fn a_steady_delay_near_the_deadline_drops_no_frame() {
         testbed.send_burst(2000);
         let delays = testbed.collect_delays();
         let dropped_count = delays[10..].iter().filter(|delay| delay.is_none()).count();
-        assert_eq!(dropped_count, 0, "known issue: delay_tenths_ms {delay_tenths_ms}");
+        assert_eq!(dropped_count, 0, "delay_tenths_ms {delay_tenths_ms}");
     }
 }

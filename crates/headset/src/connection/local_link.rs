@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator, LossEstimator};
-use quayvox_protocol::datagram::{FRAME_DURATION, Pong, RepairPolicy};
+use quayvox_protocol::datagram::{FRAME_DURATION, Opened, Pong, Record, RepairPolicy};
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -77,6 +77,19 @@ impl LocalLink {
 
     pub fn record_observation(&mut self, now: LocalTime, observation: Observation) {
         self.controller.record_observation(now, observation, &self.estimator);
+    }
+
+    /// Adds a datagram that took `delay` longer than the link's minimum to the estimates.
+    pub(super) fn record_arrival(&mut self, now: LocalTime, delay: Duration, opened: &Opened<'_>) {
+        if opened.records.clone().any(|record| matches!(record, Ok(Record::Frame(_)))) {
+            self.controller.delay_step.frame_received_at = now;
+        }
+        self.estimator.record_order(now, delay, !opened.is_newest);
+        self.estimator.record_excess_delay(now, delay);
+        // A late datagram that another has overtaken was in no queue.
+        if opened.is_newest || delay <= FRAME_DURATION {
+            self.record_observation(now, Observation::Delay);
+        }
     }
 
     /// Adds the datagram counts of `session`'s newest `pong` to the estimates.

@@ -34,13 +34,12 @@ impl Connections {
         if session.path.is_synchronized()
             && let Some(delay) = session.link.clock.estimate_excess_delay(now, opened.sent_at)
         {
-            self.link.estimator.record_excess_delay(now, delay);
             if delay > FRAME_DURATION {
                 self.link.controller.outages.record_late_datagram();
             } else {
                 self.link.controller.outages.record_timely_datagram();
             }
-            self.link.record_observation(now, Observation::Delay);
+            self.link.record_arrival(now, delay, opened);
         }
         let is_answer = |record| match record {
             Record::Frame(frame) => frame.delivery == Delivery::Repair,
@@ -135,7 +134,7 @@ impl Connections {
             && (self.primary == Some(session.node) || !session.is_slow())
             && self.last_pong_at.is_none_or(|pong_at| ping_sent_at >= pong_at)
         {
-            link.estimator.record_round_trip(now - ping_sent_at, link.controller.is_disturbed(now));
+            link.controller.record_round_trip(now, now - ping_sent_at, &mut link.estimator);
         }
         // A reply that a later ping's has overtaken shows a slow relay, not a slow link.
         if session.site == self.sites.site
@@ -146,6 +145,9 @@ impl Connections {
             link.latest_round_trip = now - ping_sent_at;
         }
         session.path.record_pong(now, ping_sent_at, next_regular_ping, others);
+        if std::mem::take(&mut link.controller.delay_step.needs_sample) {
+            session.path.request_ping(now);
+        }
         if let Some(backup) = &mut self.backup {
             backup.compare_round_trips(now, session);
         }

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::FRAME_DURATION;
-use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator};
+use quayvox_protocol::datagram::estimator::{DatagramCounts, HIGH_LOSS, LinkEstimator};
 use quayvox_protocol::time::LocalTime;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
-use super::plan::{HIGH_LOSS, estimate_collision_loss, estimate_repairable_loss, is_fast};
+use super::plan::{
+    estimate_collision_loss, estimate_downlink_loss, estimate_repairable_loss, is_fast,
+};
 
 /// How long a level outlasts its last sign, if it makes frames late, and if it does not.
 const SHORT_HOLD_TIME: Duration = Duration::from_millis(400);
@@ -143,6 +145,11 @@ impl CongestionDetector {
         }
     }
 
+    /// Forgets all signs, which a step in the link's delay has caused.
+    pub fn reset_signs(&mut self) {
+        *self = Self::new(self.rng.random());
+    }
+
     pub fn record_observation(
         &mut self,
         now: LocalTime,
@@ -159,7 +166,7 @@ impl CongestionDetector {
             Observation::PingLost { .. } => (0.25, 0.25),
         };
         self.uplink_loss = (self.uplink_loss * (1.0 - decay) + increase).min(1.0);
-        let excess_loss = self.uplink_loss - 4.0 * link.inbound_loss.get_ratio();
+        let excess_loss = self.uplink_loss - 4.0 * estimate_downlink_loss(link);
         // A collapsed cell may deliver no delay sample. On a clear link, silence is an outage.
         let is_silent = observation == Observation::PingLost { is_link_silent: true }
             && self.level > CongestionLevel::Clear;
@@ -289,7 +296,7 @@ impl CongestionDetector {
         (self.is_recurrent(now) || is_colliding)
             && self.delayed_share < MAX_DELAYED_SHARE
             && is_fast(link)
-            && (link.inbound_loss.get_ratio() < HIGH_LOSS
+            && (estimate_downlink_loss(link) < HIGH_LOSS
                 || self.collapsed_duration > CHRONIC_DURATION)
     }
 
@@ -309,7 +316,7 @@ impl CongestionDetector {
         }
         // A standing queue makes a link seem slower, but unlike a weak signal it loses little.
         let loss = if self.delayed_share > MAX_DELAYED_SHARE {
-            link.inbound_loss.get_ratio()
+            estimate_downlink_loss(link)
         } else {
             estimate_repairable_loss(link)
         };

@@ -3,6 +3,7 @@
 
 mod budget;
 mod congestion;
+mod delay_step;
 mod outages;
 mod plan;
 
@@ -20,6 +21,7 @@ pub(crate) use plan::{NackSchedule, RepairPlan};
 use crate::RepairConfig;
 use budget::Budget;
 use congestion::{Congestion, CongestionDetector};
+use delay_step::DelayStepDetector;
 use outages::OutageDetector;
 
 /// Whether the link's datagrams also cross the line to another site, as a whole site's then do.
@@ -37,6 +39,7 @@ pub(crate) struct RepairController {
     pub max_transit: Duration,
     pub line: LineUse,
     congestion: CongestionDetector,
+    pub delay_step: DelayStepDetector,
     pub outages: OutageDetector,
     budget: Budget,
     plan: RepairPlan,
@@ -54,6 +57,7 @@ impl RepairController {
             max_transit,
             line: LineUse::Unused,
             congestion: CongestionDetector::new(seed),
+            delay_step: DelayStepDetector::default(),
             outages: OutageDetector::default(),
             budget: Budget::default(),
             level_durations: Default::default(),
@@ -73,6 +77,7 @@ impl RepairController {
         link: &LinkEstimator,
     ) {
         self.congestion.record_observation(now, observation, link);
+        self.delay_step.record_observation(now, observation);
         match observation {
             _ if link.is_latest_delayed() => {}
             Observation::Delay => self.budget.record_timely_datagram(self.plan.request_capacity),
@@ -82,6 +87,21 @@ impl RepairController {
             }
             _ => {}
         }
+    }
+
+    /// After a step in the delay, the estimates start again, like those of a new link.
+    pub fn record_round_trip(
+        &mut self,
+        now: LocalTime,
+        round_trip: Duration,
+        link: &mut LinkEstimator,
+    ) {
+        if self.line == LineUse::Unused && self.delay_step.record_round_trip(now, round_trip, link)
+        {
+            link.reset_medium(now);
+            self.congestion.reset_signs();
+        }
+        link.record_round_trip(round_trip, self.is_disturbed(now));
     }
 
     /// Returns whether delay and loss are now those of a collapse or an outage, and not the link's own.

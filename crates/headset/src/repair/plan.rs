@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::estimator::{LinkEstimator, Quantiles};
+use quayvox_protocol::datagram::estimator::{HIGH_LOSS, LinkEstimator, Quantiles};
 use quayvox_protocol::datagram::{Deadline, FRAME_DURATION, RepairPolicy};
 
 use super::congestion::{COLLISION_LOSS, CollapseHistory, Congestion, CongestionLevel};
@@ -10,9 +10,8 @@ use crate::RepairConfig;
 
 /// The share of frames that one leg may leave unrepaired.
 const RESIDUAL_LOSS: f32 = 3e-5;
-/// The loss from which a link gets redundancy, and from which it keeps it during a collapse.
+/// The loss from which a link gets redundancy. From `HIGH_LOSS`, it keeps it during a collapse.
 const LOW_LOSS: f32 = 0.001;
-pub(super) const HIGH_LOSS: f32 = 0.01;
 /// The downlink loss that collisions cause, as a share of the uplink loss.
 const DOWNLINK_COLLISION_SHARE: f32 = 0.1;
 /// Any two streams share their datagrams if a frame may wait for over half a period.
@@ -73,7 +72,20 @@ fn count_nacks(loss: f32) -> u32 {
 
 /// Returns whether the NACKs of both legs, or a redundant frame, fit the on-site deadline.
 pub(super) fn is_fast(link: &LinkEstimator) -> bool {
-    link.get_unloaded_round_trip() < Deadline::OnSite.get_max_transit() / 16
+    link.get_unloaded_round_trip() < get_max_fast_round_trip() && !link.has_independent_jitter()
+}
+
+pub(super) fn get_max_fast_round_trip() -> Duration {
+    Deadline::OnSite.get_max_transit() / 16
+}
+
+/// A talker has few downlink samples, and on a fast link would take its uplink loss for collisions.
+pub(super) fn estimate_downlink_loss(link: &LinkEstimator) -> f32 {
+    if is_fast(link) || link.has_independent_jitter() {
+        link.estimate_inbound_loss()
+    } else {
+        link.inbound_loss.get_ratio()
+    }
 }
 
 /// A weak signal loses datagrams in both directions, but collisions mostly on the uplink.
@@ -92,12 +104,12 @@ fn has_collisions(link: &LinkEstimator) -> bool {
 pub(super) fn estimate_repairable_loss(link: &LinkEstimator) -> f32 {
     let (uplink, downlink) = (&link.outbound_loss, &link.inbound_loss);
     if is_fast(link) {
-        return downlink.get_ratio() - uplink.get_ratio() * DOWNLINK_COLLISION_SHARE;
+        return estimate_downlink_loss(link) - uplink.get_ratio() * DOWNLINK_COLLISION_SHARE;
     }
     // A slower link has no time to learn from its first losses, so it starts as lossy.
     let clean_count = if uplink.get_ratio() < LOW_LOSS { uplink.get_sample_count() } else { 0.0 };
     let prior = 0.4 / (downlink.get_sample_count() + clean_count).max(1.0);
-    prior.max(downlink.get_ratio() + link.late_share.get_ratio())
+    prior.max(estimate_downlink_loss(link) + link.late_share.get_ratio())
 }
 
 /// Returns whether a frame can meet the deadline, but its repair seldom can.
@@ -127,8 +139,11 @@ impl RepairPlan {
 
         let (is_fast, loss) = (is_fast(link), estimate_repairable_loss(link));
         let is_clear = level == CongestionLevel::Clear;
+        // A late datagram needs the same repair as a lost one, unless contention delayed it.
+        let counts_late_share = is_fast && !is_busy && (is_clear || loss >= HIGH_LOSS);
+        let loss = loss + link.late_share.get_ratio() * f32::from(counts_late_share);
         // In a busy cell, a little loss comes from collisions, which repair would multiply.
-        let is_lossy = loss >= LOW_LOSS && (!is_busy || link.inbound_loss.get_ratio() >= HIGH_LOSS);
+        let is_lossy = loss >= LOW_LOSS && (!is_busy || estimate_downlink_loss(link) >= HIGH_LOSS);
         let is_collapsed = level >= CongestionLevel::Congested;
         let is_stable = history == CollapseHistory::Rare;
 
@@ -172,7 +187,7 @@ impl RepairPlan {
             is_fast,
             is_busy,
             has_collisions,
-            has_measured_loss: link.inbound_loss.get_ratio() >= LOW_LOSS,
+            has_measured_loss: estimate_downlink_loss(link) >= LOW_LOSS,
             request_capacity: (if has_airtime { (2 + nack_count) * 4 } else { 3 + nack_count })
                 as f32,
             uplink_copy_count: 1 << (u8::from(has_second_copy) + u8::from(has_double_copies)),

@@ -69,7 +69,8 @@ fn a_talkers_pings_share_datagrams_with_speech_on_a_clean_link() {
     for (relay_count, expected_count) in [(1, 530), (2, 545)] {
         let mut testbed = Testbed::start_with_relays(1, relay_count);
         testbed.press_talk(TALKER);
-        testbed.advance_millis(20_000);
+        // A new link counts as lossy, with two copies of each frame, for its first 6.3 s.
+        testbed.advance_millis(7000);
         testbed.datagram_count = 0;
         testbed.advance_millis(10_000);
         // One copy of each frame, three pongs a second, and the pings of the standby.

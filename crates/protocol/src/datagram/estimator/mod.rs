@@ -3,6 +3,7 @@
 
 mod jitter;
 mod quantiles;
+mod reordering;
 
 use std::time::Duration;
 
@@ -11,13 +12,23 @@ pub use quantiles::{QuantileWindow, Quantiles};
 
 use crate::datagram::FRAME_DURATION;
 use crate::time::LocalTime;
+use reordering::ReorderingDetector;
 
+/// An inbound loss that collisions do not explain.
+pub const HIGH_LOSS: f32 = 0.01;
 /// Older datagrams lose weight with this time constant, in datagrams.
 const LOSS_WINDOW: f32 = 500.0;
 /// Jitter delays single datagrams, and a queue delays this many in a row.
 const QUEUE_SAMPLE_COUNT: usize = 4;
 /// Covers the interval between two reports of one path.
 const QUEUE_DROP_WINDOW: Duration = Duration::from_millis(1500);
+/// A medium counts as full for this long after a queue of over `FRAME_DURATION`.
+const LONG_QUEUE_WINDOW: Duration = Duration::from_secs(30);
+/// The time in which a headset that only talks measures its link again.
+const MEASUREMENT_DURATION: Duration = Duration::from_secs(20);
+/// Fewer inbound datagrams often show no loss, even at `MAX_ASSUMED_LOSS`.
+const MIN_LOSS_SAMPLE_COUNT: f32 = 100.0;
+const MAX_ASSUMED_LOSS: f32 = 0.05;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DatagramCounts {
@@ -96,6 +107,9 @@ pub struct LinkEstimator {
     excess_delays: [Duration; QUEUE_SAMPLE_COUNT],
     sampled_at: LocalTime,
     last_queue_at: LocalTime,
+    last_long_queue_at: LocalTime,
+    reset_at: Option<LocalTime>,
+    reordering: ReorderingDetector,
 }
 
 impl LinkEstimator {
@@ -117,6 +131,39 @@ impl LinkEstimator {
         self.round_trips = Default::default();
     }
 
+    /// Forgets the round trips and the losses, after a change of the medium itself.
+    pub fn reset_medium(&mut self, now: LocalTime) {
+        self.reset_at = Some(now);
+        (self.round_trips, self.unloaded_round_trip) = Default::default();
+        (self.inbound_loss, self.outbound_loss) = Default::default();
+    }
+
+    /// Returns the inbound loss. Until it has enough samples, the outbound loss replaces the missing ones.
+    pub fn estimate_inbound_loss(&self) -> f32 {
+        let LossEstimator { lost_count, sample_count } = self.inbound_loss;
+        let missing_count = (MIN_LOSS_SAMPLE_COUNT - sample_count).max(0.0);
+        let assumed_count = missing_count * self.outbound_loss.get_ratio().min(MAX_ASSUMED_LOSS);
+        let ratio = (lost_count + assumed_count) / (sample_count + missing_count);
+        ratio.clamp(self.inbound_loss.get_ratio(), 1.0)
+    }
+
+    /// Records whether a later datagram has overtaken the one with this excess `delay`.
+    pub fn record_order(&mut self, now: LocalTime, delay: Duration, is_overtaken: bool) {
+        self.reordering.record_arrival(now, delay, is_overtaken);
+    }
+
+    /// Returns whether the medium loses and delays single datagrams, with no queue. That is assumed
+    /// after `reset_medium`.
+    pub fn has_independent_jitter(&self) -> bool {
+        (self.reordering.is_reordering() && self.estimate_inbound_loss() >= HIGH_LOSS
+            || self.reset_at.is_some_and(|time| self.sampled_at - time < MEASUREMENT_DURATION))
+            && !self.has_recent_long_queue(self.sampled_at)
+    }
+
+    pub fn has_recent_long_queue(&self, now: LocalTime) -> bool {
+        now - self.last_long_queue_at <= LONG_QUEUE_WINDOW
+    }
+
     pub fn get_round_trip(&self) -> Option<Quantiles> {
         self.round_trips.get_quantiles(1)
     }
@@ -136,6 +183,9 @@ impl LinkEstimator {
             self.excess_delays.rotate_right(1);
         }
         self.excess_delays[0] = delay;
+        if self.get_queueing_delay() > FRAME_DURATION {
+            self.last_long_queue_at = now;
+        }
         if delay.min(self.excess_delays[1]) > FRAME_DURATION {
             self.last_queue_at = now;
         } else if delay > FRAME_DURATION && previous_delay < FRAME_DURATION / 2 {
@@ -160,7 +210,8 @@ impl LinkEstimator {
     /// Returns the delay above the minimum that the link's own jitter explains. It grows with the
     /// unloaded round trip.
     pub fn get_jitter_allowance(&self) -> Duration {
-        (self.get_unloaded_round_trip() * 3).clamp(FRAME_DURATION / 10, FRAME_DURATION)
+        let min_allowance = FRAME_DURATION / if self.has_independent_jitter() { 2 } else { 10 };
+        (self.get_unloaded_round_trip() * 3).clamp(min_allowance, FRAME_DURATION)
     }
 
     pub fn is_latest_delayed(&self) -> bool {

@@ -84,7 +84,7 @@ impl DeviceMonitor {
         let constant_duration = convert_samples_to_duration(self.constant_sample_count);
         self.faults = DeviceFaults {
             is_microphone_lost: reported.is_microphone_lost || constant_duration > FAULT_TIMEOUT,
-            is_earpiece_lost: reported.is_earpiece_lost,
+            is_earpiece_lost: reported.is_earpiece_lost || engine.is_device_delay_excessive(now),
             is_talk_control_lost: reported.is_talk_control_lost && mode == TalkOption::Ptt,
         };
         let suspected_faults = DeviceFaults {

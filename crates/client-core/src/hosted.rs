@@ -21,8 +21,8 @@ const NOTICE_CAPACITY: usize = 1024;
 const MAX_LATENCY_MICROS: u32 = 1_000_000;
 /// With more input latency, a talk command waits for the audio that was captured before it.
 const MAX_IMMEDIATE_LATENCY: Duration = Duration::from_millis(15);
-/// With more, frames expire on their way, so the microphone counts as lost.
-const MAX_USABLE_INPUT_LATENCY: Duration = Duration::from_millis(250);
+/// With more, frames expire before a usual earpiece plays them, so the microphone counts as lost.
+const MAX_USABLE_INPUT_LATENCY: Duration = Duration::from_millis(200);
 
 fn convert_time(now_us: u64) -> Result<LocalTime> {
     ensure!(now_us < 1 << 62, "now_us must be below 2^62, got {now_us}");

@@ -81,7 +81,7 @@ impl Headset {
     }
 
     /// Selects the channel of the next burst, and hangs up. A burst keeps its channel, so an open
-    /// microphone starts a new one.
+    /// microphone or voice activation starts a new one.
     pub fn select_channel(&mut self, channel: ChannelId) -> Result<(), TalkError> {
         let view = self.views.applied.clone().ok_or(TalkError::NoView)?;
         self.wearer.ok_or(TalkError::SignedOut)?;

@@ -18,7 +18,7 @@ use crate::private_call::find_continuation;
 use crate::requests::RequestResult;
 use crate::routes::{remove_all_routes, remove_call};
 use crate::safety::Supervision;
-use crate::talk::{Diversion, Uplink};
+use crate::talk::Diversion;
 use crate::view_cues::collect_view_cues;
 use crate::{Event, Headset, Volume};
 
@@ -201,7 +201,7 @@ impl Headset {
             // The other members ignore a stream once it has departed.
             let headset = choose_pooled_headset_id(self.config.headset, &view.user);
             let stream = StreamId::new(headset, self.rng.random());
-            self.uplink = Uplink::new(self.rng.random(), stream, self.rng.random());
+            self.uplink.start_stream(self.rng.random(), stream, self.rng.random());
             self.supervision = Supervision::new(stream, self.supervision.take_restored_members());
             self.supervision.apply_view(now, view);
             self.update_presence_alarms(now);

@@ -36,20 +36,22 @@ impl TalkButtons {
         if is_down {
             if let error @ Notice::Error { .. } = context.execute_command(Command::PressTalk) {
                 context.publish_notice(error);
-                self.record_refusal(context);
             }
+            self.record_tap(context);
         } else if self.pressed_count == 0 {
             context.submit_command(Command::ReleaseTalk);
         }
     }
 
-    fn record_refusal(&mut self, context: &Context) {
+    /// A press that waits for the microphone's audio is answered before the engine refuses it.
+    fn record_tap(&mut self, context: &Context) {
+        let Notice::Status(status) = context.execute_command(Command::GetStatus) else { return };
+        if status.has_talk_channel || status.call.is_some() {
+            return self.refusal_times.clear();
+        }
         self.refusal_times.retain(|time| time.elapsed() < TAP_WINDOW);
         self.refusal_times.push(Instant::now());
         if self.refusal_times.len() >= SELECTION_TAP_COUNT
-            && let Notice::Status(status) = context.execute_command(Command::GetStatus)
-            && status.call.is_none()
-            && !status.channels.iter().any(|channel| channel.is_selected)
             && let Some(channel) =
                 status.channels.iter().find(|channel| channel.can_speak && !channel.priority)
         {

@@ -8,6 +8,10 @@ pub const DEFAULT_DEVICE_NAME: &str = "default";
 pub const REOPEN_INTERVAL: Duration = Duration::from_millis(250);
 /// An idle sound server can take 2 s to start a stream.
 pub const START_TIMEOUT: Duration = Duration::from_millis(3200);
+/// With `ECHO_TIMEOUT`, it must stay under the 2 s in which the other members are warned.
+pub const MUTE_POLL_INTERVAL: Duration = Duration::from_millis(150);
+/// -60 dB, which PulseAudio shows as a volume of 10%.
+pub const MIN_AUDIBLE_GAIN: f32 = 0.001;
 
 const MIN_MARGIN: Duration = Duration::from_micros(1500);
 const MAX_MARGIN: Duration = Duration::from_millis(20);

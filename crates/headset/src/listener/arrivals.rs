@@ -16,6 +16,8 @@ const BATCH_GRACE: Duration = Duration::from_millis(10);
 const MIN_SPREAD: Duration = Duration::from_millis(1);
 /// Keeps the schedule clear of `Budget::max_delay`, which varies from frame to frame.
 const EXPIRY_MARGIN: Duration = Duration::from_millis(10);
+/// Over two clean Wi-Fi hops, with the wait for an output block.
+const MIN_TRANSIT: Duration = Duration::from_millis(10);
 /// A stream counts as lossy for this many frames after an earlier hop repaired a frame.
 const LOSSY_FRAME_COUNT: u16 = 250;
 /// The delay passes the deadline after this many late arrivals in a row, which show a delay step.
@@ -41,6 +43,11 @@ pub(super) struct Budget {
 }
 
 impl Budget {
+    /// Returns whether a frame that its talker sends after `send_delay` can play before it expires.
+    pub fn covers_send_delay(&self, send_delay: Duration) -> bool {
+        FRAME_DURATION + send_delay + MIN_TRANSIT + self.lead_time + EXPIRY_MARGIN <= self.max_delay
+    }
+
     fn is_late(&self, age: Duration) -> bool {
         age + self.lead_time + self.excess_wait > self.deadline
     }

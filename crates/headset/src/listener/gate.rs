@@ -3,50 +3,57 @@
 use quayvox_audio::Bus;
 use quayvox_routing::{ChannelId, Revision, Route, Verdict, View};
 
-/// Returns the listener's own channel on which `route` is heard. For speech that crosses a patch,
-/// a safety-critical one comes first.
-fn select_channel(view: &View, route: &Route) -> ChannelId {
+use crate::volume::Volume;
+
+/// Returns the listener's own channels on which `route` is heard: its channel, or else the patched ones.
+fn list_heard_channels(view: &View, route: &Route) -> Vec<ChannelId> {
     let slice = view.get_channel(route.channel);
     let reached = slice.into_iter().flat_map(|slice| slice.iter_reached_channels(route));
-    reached
-        .filter(|id| view.user.iter_memberships().any(|own| own == *id))
-        .min_by_key(|id| (*id != route.channel, !is_protected(view, *id)))
-        .unwrap_or(route.channel)
-}
-
-fn is_protected(view: &View, channel: ChannelId) -> bool {
-    view.get_channel(channel).is_some_and(|slice| slice.safety_critical || slice.priority)
+    let channels =
+        Vec::from_iter(reached.filter(|id| view.user.iter_memberships().any(|own| own == *id)));
+    if channels.is_empty() || channels.contains(&route.channel) {
+        vec![route.channel]
+    } else {
+        channels
+    }
 }
 
 pub(super) fn select_bus(view: &View, route: &Route) -> Bus {
-    match view.get_channel(route.channel) {
+    select_channel_bus(view, route.channel)
+}
+
+fn select_channel_bus(view: &View, channel: ChannelId) -> Bus {
+    match view.get_channel(channel) {
         Some(channel) if channel.priority => Bus::Priority,
         Some(channel) if channel.safety_critical => Bus::Protected,
-        _ if is_protected(view, select_channel(view, route)) => Bus::Protected,
         _ => Bus::Normal,
     }
 }
 
-#[derive(Clone, Copy)]
 pub(super) struct Gate {
     /// The latest route that passed, and the revision of the view that passed it.
     passed: Option<(Revision, Route)>,
-    channel: Option<ChannelId>,
+    /// The listener's channels for that route, each with the bus that sets its minimum volume.
+    channels: Vec<(ChannelId, Bus)>,
     /// The mixer bus of that route.
     pub bus: Bus,
-    pub is_evacuation: bool,
+    is_evacuation: bool,
 }
 
 impl Default for Gate {
     fn default() -> Self {
-        Self { passed: None, channel: None, bus: Bus::Normal, is_evacuation: false }
+        Self { passed: None, channels: Vec::new(), bus: Bus::Normal, is_evacuation: false }
     }
 }
 
 impl Gate {
-    /// Returns the listener's channel for the latest route that passed.
-    pub fn get_channel(&self) -> Option<ChannelId> {
-        self.channel
+    /// Returns the listener's gain for the latest route that passed.
+    pub fn compute_gain(&self, volume: &Volume) -> f32 {
+        if self.is_evacuation {
+            return volume.compute_evacuation_gain();
+        }
+        let gains = self.channels.iter().map(|(id, bus)| volume.compute_gain(Some(*id), *bus));
+        gains.reduce(f32::max).unwrap_or_else(|| volume.compute_gain(None, self.bus))
     }
 
     /// Routes can change within one revision.
@@ -59,8 +66,11 @@ impl Gate {
         let key = Some((view.revision, *route));
         if self.passed != key && view.check_gate(route) == Verdict::Pass {
             self.passed = key;
-            self.channel = Some(select_channel(view, route));
             self.bus = select_bus(view, route);
+            let add_bus = |id| {
+                (id, if self.bus == Bus::Normal { select_channel_bus(view, id) } else { self.bus })
+            };
+            self.channels = list_heard_channels(view, route).into_iter().map(add_bus).collect();
             self.is_evacuation =
                 view.get_channel(route.channel).is_some_and(|slice| slice.evacuation);
         }

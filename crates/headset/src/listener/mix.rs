@@ -9,7 +9,6 @@ use quayvox_protocol::datagram::{Deadline, Stamp};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, View};
 
-use super::gate::Gate;
 use super::{Listener, Talker, report_silence};
 use crate::Event;
 use crate::outputs::Outputs;
@@ -45,8 +44,7 @@ impl Listener {
                     .discard_expired_frames(AudioTime::from_micros(block_end.as_micros()));
             }
             let is_mixed = !talker.is_left_out;
-            let (channel, Gate { bus, is_evacuation, .. }) =
-                (talker.gate.get_channel(), talker.gate);
+            let (bus, gain) = (talker.gate.bus, talker.gate.compute_gain(&self.volume));
             let record_frame = |frame: PlayedFrame<Stamp>| {
                 let played_at = LocalTime::from_micros(frame.play_time.as_micros());
                 let delay = played_at - LocalTime::from_micros(frame.capture_time.as_micros())
@@ -64,8 +62,11 @@ impl Listener {
                 let is_late = delay > deadline.max(self.min_deadline);
                 counters.overdue_frame_count += u64::from(is_late);
                 counters.total_delay_micros += delay.as_micros() as u64;
-                let is_inaudible = self.volume.compute_gain(channel, bus) == 0.0;
-                let outcome = crate::receipts::FrameOutcome { is_late, is_inaudible };
+                let outcome = crate::receipts::FrameOutcome {
+                    is_late,
+                    is_inaudible: gain == 0.0,
+                    heard_at: Some(played_at + self.device_delay),
+                };
                 outputs.receipts.record_frame(played_at - delay, &frame.tag, outcome);
                 on_played(frame.tag, played_at, delay, outputs);
             };
@@ -75,11 +76,6 @@ impl Listener {
                 talker.playout.render(block, talker.delay, samples, gate, record_frame)
             };
             let counters = if self.is_decoding {
-                let gain = if is_evacuation {
-                    self.volume.compute_evacuation_gain()
-                } else {
-                    self.volume.compute_gain(channel, bus)
-                };
                 self.mixer.add_source(bus, gain, |samples| render(Some(samples)))
             } else {
                 render(None)

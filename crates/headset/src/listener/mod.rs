@@ -42,6 +42,10 @@ const MIN_NETWORK_BUDGET: Duration = Duration::from_millis(18);
 const IDLE_TIMEOUT: Duration = Duration::from_millis(450);
 /// Far beyond `MAX_FRAME_AGE`, so no frame of a forgotten stream can be accepted again.
 const HISTORY_LIFETIME: Duration = Duration::from_secs(600);
+/// An earpiece with at most this delay is never the reason why speech expires.
+const MAX_USUAL_DEVICE_DELAY: Duration = Duration::from_millis(40);
+/// Outlasts a short burst, so that the crew's alarm sounds too.
+const EXCESSIVE_DELAY_HOLD_TIME: Duration = Duration::from_secs(5);
 /// Further ordinary talkers are not buffered.
 const MAX_BUFFERED_TALKERS: usize = 64;
 
@@ -54,6 +58,8 @@ pub(crate) struct Listener {
     pub volume: Volume,
     is_decoding: bool,
     pub device_delay: Duration,
+    /// See `Headset::is_device_delay_excessive`.
+    pub excessive_delay_until: LocalTime,
     min_deadline: Duration,
     block_duration: Duration,
     /// The end of the latest rendered block.
@@ -89,6 +95,7 @@ impl Listener {
             volume,
             is_decoding: config.is_decoding,
             device_delay: config.device_delay,
+            excessive_delay_until: LocalTime::default(),
             min_deadline: config.min_deadline,
             block_duration: Duration::ZERO,
             rendered_until: now,
@@ -119,11 +126,15 @@ impl Listener {
             capture,
         );
         let Some(talker) = self.activate_talker(now, stamp, capture, budget, view) else { return };
-        if talker.stamp.stream != stamp.stream {
-            // Otherwise the frame may belong to a stream that preceded the current one.
-            if capture.get_earliest() <= talker.received_at {
-                return;
-            }
+        // Otherwise the frame may be a copy, or belong to a stream that preceded the current one.
+        let is_newest = capture.get_earliest() > talker.received_at;
+        let is_other_stream = talker.stamp.stream != stamp.stream;
+        if is_other_stream && !is_newest {
+            talker.other_stream.take_if(|(stream, _)| *stream != stamp.stream);
+            talker.other_stream.get_or_insert((stamp.stream, now));
+            return;
+        }
+        if is_other_stream || is_newest && talker.has_jumped_past(stamp.sequence) {
             let replacement = Talker::new(now, stamp, capture, talker.arrivals.clone());
             talker.played_delay = std::mem::replace(talker, replacement).played_delay;
         }
@@ -134,6 +145,12 @@ impl Listener {
         };
         if talker.confine_panic(insert_frame) == Some(true) {
             self.missed_frames.record_received_frame();
+            if is_routed
+                && self.device_delay > MAX_USUAL_DEVICE_DELAY
+                && !budget.covers_send_delay(stamp.get_next_send_delay())
+            {
+                self.excessive_delay_until = now + EXCESSIVE_DELAY_HOLD_TIME;
+            }
         }
     }
 
@@ -216,8 +233,15 @@ impl Listener {
         view: Option<&View>,
     ) -> Option<&mut Talker> {
         let key = get_talker_key(&stamp);
-        if let Some(index) =
-            self.active.iter().position(|talker| get_talker_key(&talker.stamp) == key)
+        let has_key = |talker: &Talker| get_talker_key(&talker.stamp) == key;
+        let is_same = |talker: &Talker| has_key(talker) && talker.stamp.stream == stamp.stream;
+        let is_predecessor =
+            |talker: &Talker| has_key(talker) && !talker.is_concurrent(stamp.stream, capture);
+        if let Some(index) = self
+            .active
+            .iter()
+            .position(is_same)
+            .or_else(|| self.active.iter().position(is_predecessor))
         {
             return Some(&mut self.active[index]);
         }

@@ -6,6 +6,7 @@ use quayvox_audio::{AudioTime, Bus, CodecMode, DelayTarget, InsertOutcome, Paylo
 use quayvox_protocol::confinement::confine_panic;
 use quayvox_protocol::datagram::{
     CaptureTime, Deadline, Delivery, FRAME_DURATION, Frame, RepairPolicy, SpeechLevel, Stamp,
+    StreamId, get_sequence_distance,
 };
 use quayvox_protocol::time::LocalTime;
 
@@ -27,6 +28,8 @@ const SPEECH_HOLD_TIME: Duration = Duration::from_secs(1);
 /// A mapping is replaced when it is this old, or differs this much from a new estimate.
 const CLOCK_MAPPING_LIFETIME_MICROS: i64 = 1_000_000;
 const CLOCK_STEP_MICROS: i64 = 10_000;
+/// The frames of `MAX_FRAME_AGE`. No frame that has yet to expire is overtaken by more.
+const MAX_REORDERING_DISTANCE: i32 = 15;
 
 pub(super) struct Talker {
     /// The stamp of the latest queued frame.
@@ -37,6 +40,8 @@ pub(super) struct Talker {
     pub received_at: LocalTime,
     /// The same for a frame that may be speech, or is a loud sound such as a signal tone.
     speech_received_at: LocalTime,
+    /// Another stream with the same device tag, and when its first frame was rejected.
+    pub other_stream: Option<(StreamId, LocalTime)>,
     pub playout: Playout<Stamp>,
     pub gate: Gate,
     /// The talker limit rejected the latest frame.
@@ -63,6 +68,7 @@ impl Talker {
             captured_at: capture.estimate,
             received_at: now,
             speech_received_at: LocalTime::default(),
+            other_stream: None,
             playout: Playout::new(CodecMode::default(), None),
             arrivals,
             gate: Gate::default(),
@@ -154,6 +160,22 @@ impl Talker {
             }
         }
         outcome == InsertOutcome::Queued
+    }
+
+    /// Returns whether both streams have captured a frame since the listener saw both, which a
+    /// restart does not explain. `capture` is that of a frame of `stream`.
+    pub fn is_concurrent(&self, stream: StreamId, capture: CaptureTime) -> bool {
+        self.other_stream.is_some_and(|(other, seen_at)| {
+            other == stream
+                && self.captured_at.min(capture.get_earliest()) > seen_at + FRAME_DURATION
+        })
+    }
+
+    /// Returns whether a faulty frame has moved the high-water mark far past `sequence`.
+    pub fn has_jumped_past(&self, sequence: u32) -> bool {
+        self.playout
+            .get_high_water_mark()
+            .is_some_and(|mark| get_sequence_distance(sequence, mark) < -MAX_REORDERING_DISTANCE)
     }
 
     pub fn is_speaking(&self, now: LocalTime) -> bool {

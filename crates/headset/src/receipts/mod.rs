@@ -27,6 +27,8 @@ use crate::stored_state::StateStore;
 const BURST_TIMEOUT_MS: i64 = 1400;
 /// Receipts leave in a datagram of their own only after this long without speech.
 const QUIET_DELAY: Duration = Duration::from_millis(BURST_TIMEOUT_MS as u64 + 100);
+/// A frame that started this long before `Headset::set_suspected_faults` may not have been heard whole.
+const SUSPICION_WINDOW: Duration = Duration::from_millis(100 + FRAME_MS as u64);
 /// Spreads the receipts of a large channel's listeners.
 const MAX_JITTER_MS: u32 = 500;
 const MIN_SEND_INTERVAL: Duration = Duration::from_secs(5);
@@ -38,6 +40,8 @@ const MAX_UNDATED_COUNT: usize = 2500;
 pub(crate) struct FrameOutcome {
     pub is_late: bool,
     pub is_inaudible: bool,
+    /// When the frame starts in the earpiece; `None` for a frame that the headset sent.
+    pub heard_at: Option<LocalTime>,
 }
 
 /// Until they enter the outbox, records are on the headset's monotonic clock.
@@ -50,6 +54,9 @@ pub(crate) struct ReceiptLog {
     undated_batches: VecDeque<ReceiptBatch>,
     is_suspended: bool,
     is_earpiece_lost: bool,
+    is_earpiece_suspected: bool,
+    /// The audible frames of the latest `SUSPICION_WINDOW`, and when each was heard.
+    recent_frames: VecDeque<(LocalTime, Span)>,
     receipts: VecDeque<Receipt>,
     alarms: VecDeque<AlarmRecord>,
     outbox: Outbox,
@@ -105,8 +112,35 @@ impl ReceiptLog {
         let receipt = &mut self.receipts[index];
         receipt.played_count += 1;
         receipt.late_count += u32::from(outcome.is_late);
-        receipt.inaudible_count += u32::from(outcome.is_inaudible || self.is_earpiece_lost);
+        let is_inaudible = outcome.is_inaudible
+            || self.is_earpiece_lost
+            || self.is_earpiece_suspected && outcome.heard_at.is_some();
+        receipt.inaudible_count += u32::from(is_inaudible);
+        if let Some(heard_at) = outcome.heard_at.filter(|_| !is_inaudible) {
+            self.recent_frames.retain(|(time, _)| captured_at - *time < SUSPICION_WINDOW);
+            self.recent_frames.push_back((heard_at, span));
+        }
         self.is_flush_pending = true;
+    }
+
+    /// While the earpiece is suspected, and from its last sign of working, frames count as inaudible.
+    pub fn set_earpiece_suspected(&mut self, now: LocalTime, is_suspected: bool) {
+        self.is_earpiece_suspected = is_suspected;
+        if !is_suspected {
+            return;
+        }
+        for (_, span) in
+            self.recent_frames.drain(..).filter(|(time, _)| now - *time < SUSPICION_WINDOW)
+        {
+            let has_frame = |receipt: &&mut Receipt| {
+                receipt.span.source == span.source
+                    && span.first_sequence.wrapping_sub(receipt.span.first_sequence)
+                        < receipt.span.frame_count
+            };
+            if let Some(receipt) = self.receipts.iter_mut().rfind(has_frame) {
+                receipt.inaudible_count = (receipt.inaudible_count + 1).min(receipt.played_count);
+            }
+        }
     }
 
     /// `subject` is the member who dropped out, or who raised the emergency.

@@ -13,6 +13,8 @@ struct Fixture {
     commands: VecDeque<TransportCommand>,
     now: LocalTime,
     sequence: u32,
+    /// The frames of each burst at which the earpiece is suspected.
+    suspected_indices: std::ops::Range<u8>,
 }
 
 impl Fixture {
@@ -24,7 +26,14 @@ impl Fixture {
             &View { revision, user, channels: vec![channel.into()], patched, call }.into(),
         );
         let (store, commands) = Default::default();
-        Self { log, store, commands, now: LocalTime::MIN_START, sequence: u32::MAX - 70 }
+        Self {
+            log,
+            store,
+            commands,
+            now: LocalTime::MIN_START,
+            sequence: u32::MAX - 70,
+            suspected_indices: 0..0,
+        }
     }
 
     /// Returns the batches that the power-off stored.
@@ -71,7 +80,10 @@ impl Fixture {
                 is_last: burst_index == 49,
                 level: SpeechLevel::UNKNOWN,
             };
-            self.log.record_frame(self.now, &stamp, FrameOutcome::default());
+            self.log
+                .set_earpiece_suspected(self.now, self.suspected_indices.contains(&burst_index));
+            let outcome = FrameOutcome { heard_at: Some(self.now), ..FrameOutcome::default() };
+            self.log.record_frame(self.now, &stamp, outcome);
             self.advance_frames(1);
         }
     }
@@ -204,4 +216,15 @@ fn a_power_loss_after_several_bursts_loses_no_receipt() {
     let kept_count =
         count_played(&fixture.take_batches()) + count_played(&fixture.store.get_record().receipts);
     assert!(kept_count >= 50, "known issue: {kept_count} of 400 played frames are sent or stored");
+}
+
+#[test]
+fn the_frames_of_an_earpiece_failure_too_short_for_an_alarm_are_inaudible() {
+    let mut fixture = Fixture::new();
+    fixture.receive_status(Vec::new(), false);
+    // The failure starts 5 frames earlier.
+    fixture.suspected_indices = 15..40;
+    fixture.play_burst();
+    fixture.advance_frames(150);
+    assert_eq!(fixture.take_batches()[0].receipts[0].inaudible_count, 30);
 }

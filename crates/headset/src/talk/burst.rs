@@ -70,6 +70,10 @@ impl BurstSender {
         self.burst.as_ref().map(|burst| burst.trigger)
     }
 
+    pub fn set_trigger(&mut self, trigger: Trigger) {
+        self.burst.iter_mut().for_each(|burst| burst.trigger = trigger);
+    }
+
     pub fn get_microphone(&mut self) -> &mut Microphone {
         self.microphone.get_or_insert_with(|| Box::new(Microphone::new(self.has_gain_control)))
     }

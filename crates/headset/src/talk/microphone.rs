@@ -11,6 +11,10 @@ use quayvox_protocol::time::LocalTime;
 
 /// A partial frame is discarded if the next block starts more than this long after its end.
 const MAX_CAPTURE_GAP: Duration = Duration::from_millis(20);
+/// The time constant of `Microphone::dc_offset`: 50 ms, a corner frequency of 3 Hz.
+const DC_WINDOW_SAMPLE_COUNT: f32 = 2400.0;
+/// A smaller offset is set to 0, because it would decay into slow subnormal numbers.
+const MIN_DC_OFFSET: f32 = 1e-9;
 const STUCK_ACTIVATION_FRAME_COUNT: u32 = 1500;
 
 #[derive(Clone, Copy)]
@@ -37,6 +41,9 @@ impl PcmFrame {
 pub(super) struct Microphone {
     partial_frame: PcmFrame,
     sample_count: usize,
+    /// The running mean of the samples, which gain control would otherwise measure as speech.
+    dc_offset: f32,
+    dc_sample_count: f32,
     voice_detector: VoiceDetector,
     /// The frames for which voice activation was open, less those for which it was closed.
     open_frame_count: u32,
@@ -52,6 +59,8 @@ impl Microphone {
         Self {
             partial_frame: PcmFrame::create_silence(LocalTime::default()),
             sample_count: 0,
+            dc_offset: 0.0,
+            dc_sample_count: 0.0,
             voice_detector: VoiceDetector::default(),
             open_frame_count: 0,
             pre_roll: None,
@@ -75,8 +84,12 @@ impl Microphone {
         let (head, tail) =
             samples.split_at(samples.len().min(FRAME_SAMPLE_COUNT - self.sample_count));
         for (stored, sample) in frame.samples[self.sample_count..].iter_mut().zip(head) {
-            *stored = clamp_sample(*sample);
+            self.dc_sample_count = (self.dc_sample_count + 1.0).min(DC_WINDOW_SAMPLE_COUNT);
+            let sample = clamp_sample(*sample);
+            self.dc_offset += (sample - self.dc_offset) / self.dc_sample_count;
+            *stored = clamp_sample(sample - self.dc_offset);
         }
+        self.dc_offset *= f32::from(self.dc_offset.abs() >= MIN_DC_OFFSET);
         *samples = tail;
         self.sample_count += head.len();
         (self.sample_count == FRAME_SAMPLE_COUNT).then(|| self.take_frame())
@@ -147,5 +160,33 @@ impl Microphone {
         }
         let payload = self.encoder.as_mut().and_then(|encoder| encoder.encode_frame(samples).ok());
         payload.unwrap_or(Payload::EMPTY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the peak-to-peak level, after gain control, of the last of 20 quiet words.
+    fn measure_level(offset: f32) -> f32 {
+        let (mut microphone, mut level) = (Microphone::new(true), 0.0);
+        for frame_index in 0..400 {
+            let amplitude = if frame_index / 10 % 2 == 0 { 0.0 } else { 0.014 };
+            let samples: FrameSamples = std::array::from_fn(|index| {
+                offset + amplitude * (std::f32::consts::TAU * index as f32 / 120.0).sin()
+            });
+            let end_time = LocalTime::MIN_START + quayvox_audio::FRAME_DURATION * frame_index;
+            let mut frame = microphone.read_frame(end_time, &mut &samples[..]).unwrap();
+            microphone.detect_voice(&mut frame);
+            microphone.encode_frame(&mut frame);
+            level = frame.samples[30] - frame.samples[90];
+        }
+        level
+    }
+
+    #[test]
+    fn a_dc_offset_does_not_change_the_gain() {
+        let [level, offset_level] = [0.0, 0.06].map(measure_level);
+        assert!(level > 0.1 && offset_level > 0.9 * level, "{level} and {offset_level}");
     }
 }

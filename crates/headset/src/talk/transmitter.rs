@@ -77,6 +77,11 @@ impl Transmitter {
         self.sender.get_trigger().is_some()
     }
 
+    fn is_voice_activated(&self) -> bool {
+        (self.mode, self.sender.get_trigger())
+            == (TalkMode::VoiceActivation, Some(Trigger::HandsFree))
+    }
+
     /// Returns the channel of the current burst, or else of the next one.
     pub fn get_channel(&self) -> Option<ChannelId> {
         self.sender.get_channel().or(self.selection.get_channel())
@@ -176,6 +181,9 @@ impl Transmitter {
     ) -> Result<(), TalkError> {
         let is_changed =
             self.selection.select_channel(channel, view, context.store, context.outputs)?;
+        if self.is_voice_activated() && self.sender.get_channel() != Some(channel) {
+            self.sender.flush_burst(context);
+        }
         if is_changed {
             self.follow_selection(context);
         }
@@ -201,6 +209,7 @@ impl Transmitter {
     pub fn abandon_call(&mut self, context: &mut TalkContext) {
         self.route_changed_at = context.input_at;
         self.channel_changed_at = context.input_at;
+        self.pause_deadline = Some(context.input_at + PAUSE_TIMEOUT);
         self.set_diversion(None, context);
     }
 
@@ -214,6 +223,7 @@ impl Transmitter {
             return self.follow_selection(context);
         }
         // The user's next words are for the other party, even if a burst is running.
+        self.pause_deadline = None;
         self.sender.flush_burst(context);
         if self.press.is_some() {
             let _warned = self.start_button_burst(None, context);
@@ -240,6 +250,7 @@ impl Transmitter {
     ) -> Result<ChannelId, TalkError> {
         if let (Some(Trigger::Button | Trigger::HandsFree), Some(channel)) =
             (self.sender.get_trigger(), self.sender.get_channel())
+            && !self.is_voice_activated()
         {
             return Ok(channel);
         }
@@ -250,7 +261,13 @@ impl Transmitter {
         let timeout = now + STUCK_BUTTON_TIMEOUT;
         let follows_emergency = now >= self.emergency_raised_at;
         self.press = Some(Press { timeout, is_warned: false, follows_emergency });
-        let result = self.start_button_burst(pressed_route, context);
+        let result = match self.sender.get_channel().filter(|_| self.is_voice_activated()) {
+            Some(channel) => {
+                self.sender.set_trigger(Trigger::Button);
+                Ok(channel)
+            }
+            None => self.start_button_burst(pressed_route, context),
+        };
         self.update_emergency(now.max(context.input_at), context);
         result
     }
@@ -449,13 +466,21 @@ impl Transmitter {
         if is_revoked && !self.sender.renew_grant(view, context)
             || is_next_changed && !self.is_talking()
         {
-            self.pause_deadline =
-                (self.is_talking() && !view.user.muted).then(|| now + PAUSE_TIMEOUT);
+            if self.is_talking() {
+                self.pause_deadline = (!view.user.muted).then(|| now + PAUSE_TIMEOUT);
+            }
             let reason =
                 if view.user.muted { BurstEndReason::Muted } else { BurstEndReason::Moved };
             self.sender.end_burst(reason, context);
         }
-        if (is_next_changed || is_revoked) && self.sender.get_trigger() != Some(Trigger::Button) {
+        let keeps_press = match self.sender.get_trigger() {
+            // A patch changes only the grant of the burst that resumes after the emergency's.
+            Some(Trigger::Emergency) => {
+                next_routes.is_some_and(|(old, _)| view.is_route_valid(&old))
+            }
+            trigger => trigger == Some(Trigger::Button),
+        };
+        if (is_next_changed || is_revoked) && !keeps_press {
             self.press = None;
         }
         if context.is_signed_out {
@@ -474,6 +499,7 @@ impl Transmitter {
                 .is_none_or(|route| Some(route.channel) != self.selection.get_channel())
         {
             self.channel_changed_at = now;
+            self.press.take_if(|_| self.sender.get_trigger() != Some(Trigger::Button));
         }
         self.update_emergency(now, context);
     }

@@ -89,3 +89,16 @@ fn a_faulty_talker_costs_no_other_talker_a_frame_over_many_seeds() {
     (12..300).for_each(check_mutated_payloads);
     (60..1500).for_each(check_mutated_fields);
 }
+
+#[test]
+fn a_talker_is_heard_again_after_its_sequence_jumps_ahead_and_returns() {
+    let mut testbed = start_crew(0);
+    testbed.press_talk(FAULTY_TALKER);
+    for (sequence_offset, duration_millis) in [(0, 200), (1 << 20, 20), (0, 200)] {
+        get_mutator(&mut testbed).sequence_offset = sequence_offset;
+        testbed.advance_millis(duration_millis);
+    }
+    testbed.clear_events();
+    testbed.advance_millis(1000);
+    assert!(testbed.clients[LISTENER].iter_played().count() >= 49);
+}

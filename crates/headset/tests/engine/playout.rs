@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayvox_headset::{Event, MAX_MIXED_TALKERS, TalkMode};
-use quayvox_routing::Operation;
-use quayvox_routing::operation::RevokeHeadset;
+use quayvox_routing::operation::{AddHeadset, AddPatch, RevokeHeadset};
+use quayvox_routing::{ChannelId, HeadsetId, Operation, SiteId};
 
 use crate::testbed::*;
 
@@ -175,7 +175,7 @@ fn a_priority_talker_lowers_others_and_never_silences_them() {
         Operation::join_channel("user-1", "dispatch", true),
     ]);
     testbed.clients[2].harmonic = 2;
-    testbed.clients[2].engine.select_channel(quayvox_routing::ChannelId(3)).unwrap();
+    testbed.clients[2].engine.select_channel(ChannelId(3)).unwrap();
     testbed.press_talk(TALKER);
     testbed.advance_millis(1000);
     let normal_level = testbed.clients[LISTENER].measure_harmonic(1);
@@ -268,4 +268,74 @@ fn a_steady_delay_near_the_deadline_drops_no_frame() {
         let dropped_count = delays[10..].iter().filter(|delay| delay.is_none()).count();
         assert_eq!(dropped_count, 0, "delay_tenths_ms {delay_tenths_ms}");
     }
+}
+
+fn create_patch(channels: &[&str]) -> Operation {
+    AddPatch { channels: channels.iter().map(|name| (*name).into()).collect() }.into()
+}
+
+#[test]
+fn priority_speech_lowers_ordinary_speech_that_is_patched_into_its_channel() {
+    let mut testbed = Testbed::start(3);
+    testbed.apply_change([
+        Operation::leave_channel("user-1", "crew"),
+        Operation::join_channel("user-1", "dispatch", true),
+        Operation::join_channel("user-2", "dispatch", false),
+        create_patch(&["crew", "dispatch"]),
+    ]);
+    testbed.clients[2].harmonic = 2;
+    testbed.clients[2].engine.select_channel(ChannelId(3)).unwrap();
+    let [level, lowered_level] = [TALKER, 2].map(|index| {
+        testbed.press_talk(index);
+        testbed.advance_millis(1000);
+        testbed.clients[LISTENER].measure_harmonic(1)
+    });
+    assert!(level > 0.15 && lowered_level < level / 3.0, "{level} and {lowered_level}");
+}
+
+#[test]
+fn speech_that_is_patched_into_two_channels_of_a_listener_has_the_higher_volume() {
+    for muted_channel in [CREW, ChannelId(5)] {
+        let mut testbed = Testbed::start(2);
+        testbed.apply_change([
+            Operation::add_channel("yard"),
+            Operation::add_channel("quay"),
+            Operation::move_user("user-0", "crew", "yard"),
+            Operation::join_channel("user-1", "quay", true),
+            create_patch(&["crew", "yard", "quay"]),
+        ]);
+        testbed.clients[LISTENER].engine.set_volume(Some(muted_channel), 0);
+        testbed.send_burst(200);
+        assert!(testbed.clients[LISTENER].output_peak > 0.1, "{muted_channel:?}");
+    }
+}
+
+#[test]
+fn an_earpiece_too_slow_for_a_talkers_speech_is_reported() {
+    for (capture_delay_ms, device_delay_ms) in [(0, 200), (0, 280), (150, 80), (150, 130)] {
+        let mut testbed = Testbed::start(2);
+        testbed.clients[TALKER].capture_delay = Duration::from_millis(capture_delay_ms);
+        testbed.clients[LISTENER].engine.set_device_delay(Duration::from_millis(device_delay_ms));
+        testbed.send_burst(1000);
+        let listener = &testbed.clients[LISTENER];
+        let is_heard = listener.iter_played().count() >= 45;
+        assert_eq!(is_heard, capture_delay_ms + device_delay_ms < 250);
+        assert_eq!(listener.engine.is_device_delay_excessive(testbed.now), !is_heard);
+    }
+}
+
+#[test]
+fn two_headsets_of_one_user_whose_ids_share_their_low_8_bits_are_both_heard() {
+    let mut testbed = Testbed::start(2);
+    testbed.apply_change([AddHeadset { user: "user-0".into(), headset: 0x101 }.into()]);
+    testbed.clients.push(testbed.create_client(TALKER, HeadsetId(0x101), SiteId(0)));
+    testbed.advance_millis(2000);
+    assert!(testbed.find_listeners(2).contains(&LISTENER));
+    testbed.press_talk(TALKER);
+    testbed.press_talk(2);
+    testbed.advance_millis(1000);
+    testbed.clear_events();
+    testbed.advance_millis(1000);
+    let played_count = testbed.clients[LISTENER].iter_played().count();
+    assert!(played_count >= 98, "{played_count} of 100 frames play");
 }

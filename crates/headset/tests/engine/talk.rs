@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayvox_headset::{BurstEndReason, Cue, Event, RadioCheckResult, TalkError, TalkMode};
+use quayvox_routing::operation::AddPatch;
 use quayvox_routing::{ChannelId, Operation};
 
 use crate::testbed::*;
@@ -266,4 +267,98 @@ fn a_buffered_microphone_loses_nothing_of_its_first_burst() {
             assert_eq!(listener.iter_played().count(), captured_count, "delay {delay_millis} ms");
         }
     }
+}
+
+/// Keeps voice activation open for `word_count` times 400 ms.
+fn speak_words(testbed: &mut Testbed, amplitude: f32, word_count: usize) {
+    for amplitude in [0.0, amplitude].repeat(word_count) {
+        testbed.clients[TALKER].amplitude = amplitude;
+        testbed.advance_millis(200);
+    }
+}
+
+/// The talker may also speak on `CRANE`.
+fn start_voice_activation() -> Testbed {
+    let mut testbed = Testbed::start(2);
+    testbed.apply_change([Operation::join_channel("user-0", "crane", false)]);
+    testbed.set_talk_mode(TALKER, TalkMode::VoiceActivation);
+    speak_words(&mut testbed, 0.0, 5);
+    testbed
+}
+
+#[test]
+fn a_press_keeps_a_voice_activated_burst_open_until_the_release() {
+    let mut testbed = start_voice_activation();
+    speak_words(&mut testbed, 0.2, 1);
+    assert!(testbed.clients[TALKER].engine.is_talking());
+    testbed.press_talk(TALKER);
+    speak_words(&mut testbed, 0.0, 5);
+    assert_eq!(count_burst_ends(&testbed, BurstEndReason::Released), 0);
+    testbed.finish_burst(0);
+    assert!(!testbed.clients[TALKER].engine.is_talking());
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
+fn a_voice_activated_burst_follows_a_new_selection() {
+    let mut testbed = start_voice_activation();
+    speak_words(&mut testbed, 0.2, 2);
+    testbed.clients[TALKER].engine.select_channel(CRANE).unwrap();
+    testbed.advance_millis(50);
+    assert_eq!(collect_captured_channels(&testbed), [CREW, CRANE]);
+}
+
+#[test]
+fn voice_activation_waits_for_a_pause_after_a_refused_call() {
+    let mut testbed = start_voice_activation();
+    testbed.is_control_up = false;
+    testbed.clients[TALKER].engine.call_user(testbed.now, "user-1").unwrap();
+    let is_refused = (0..50).any(|_| {
+        speak_words(&mut testbed, 0.2, 1);
+        testbed.clients[TALKER].engine.get_talk_channel() == Some(CREW)
+    });
+    speak_words(&mut testbed, 0.2, 5);
+    assert!(is_refused && collect_captured_channels(&testbed).is_empty());
+    speak_words(&mut testbed, 0.0, 3);
+    speak_words(&mut testbed, 0.2, 1);
+    assert_eq!(collect_captured_channels(&testbed), [CREW]);
+}
+
+#[test]
+fn a_held_button_resumes_after_an_emergency_with_a_patch_but_not_with_a_move() {
+    let patch = AddPatch { channels: ["crew", "crane"].map(Into::into).into() };
+    for (operation, is_expected_talking) in
+        [(patch.into(), true), (Operation::move_user("user-0", "crew", "crane"), false)]
+    {
+        let mut testbed = Testbed::start(2);
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(200);
+        testbed.clients[TALKER].engine.raise_emergency(testbed.now);
+        testbed.advance_millis(2000);
+        testbed.apply_change([operation]);
+        testbed.advance_millis(10_000);
+        assert_eq!(testbed.clients[TALKER].engine.is_talking(), is_expected_talking);
+    }
+}
+
+#[test]
+fn a_sign_in_keeps_the_capture_delay() {
+    let delay = Duration::from_millis(60);
+    let mut testbed = Testbed::start(1);
+    testbed.add_badge_user("anna", "crew");
+    let device = testbed.add_pooled_device("unit");
+    testbed.clients[device].capture_delay = delay;
+    testbed.advance_millis(10);
+    testbed.clients[device].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+    // No step then ends on a block, which would set the delay again.
+    testbed.now += Duration::from_micros(1);
+    testbed.advance_millis(500);
+    testbed.press_talk(device);
+    let engine = &mut testbed.clients[device].engine;
+    engine.capture(testbed.now - delay, &[0.1; 960]);
+    let send_delay = std::iter::from_fn(|| engine.poll_event()).find_map(|event| match event {
+        Event::FrameCaptured { stamp, .. } => Some(stamp.get_next_send_delay()),
+        _ => None,
+    });
+    assert_eq!(send_delay, Some(delay));
 }

@@ -40,8 +40,10 @@ fn a_muted_device_or_stream_or_an_all_zero_microphone_sounds_both_alarms() {
         ("microphone_lost", "set-source-output-mute INPUT", ["1", "0"]),
         ("microphone_lost", "set-sink-input-mute 0", ["1", "0"]),
         ("earpiece_lost", "set-sink-mute earpiece", ["1", "0"]),
-        ("earpiece_lost", "set-sink-volume earpiece", ["0%", "100%"]),
+        // A volume of 15% is audible alone, but not together with the stream's.
+        ("earpiece_lost", "set-sink-volume earpiece", ["0%", "15%"]),
         ("earpiece_lost", "set-sink-input-mute OUTPUT", ["1", "0"]),
+        ("earpiece_lost", "set-sink-input-volume OUTPUT", ["15%", "100%"]),
     ] {
         let [input, output] = ["source-outputs", "sink-inputs"].map(|kind| {
             wait_for_value("the client has its stream", || {
@@ -171,4 +173,20 @@ fn the_default_microphone_is_never_the_monitor_of_an_output() {
     signaller.wait_for_event(json!({"event": "device_lost", "device": "default"}));
     server.add_default_source("boom", "microphone");
     signaller.wait_for_event(json!({"event": "device_restored", "device": "pulse:boom"}));
+}
+
+#[test]
+fn an_earpiece_that_is_muted_in_the_alsa_mixer_sounds_both_alarms() {
+    let (cluster, mut driver, sam) = start_lift();
+    let server = SoundServer::start(&cluster);
+    let mut signaller = server.start_headset(&sam, "none", "--output earpiece --period-ms 20");
+    for (command, [faulty_value, normal_value]) in
+        [("set-sink-mute", ["1", "0"]), ("set-sink-volume", ["0%", "100%"])]
+    {
+        wait_for_no_alarm([&mut signaller, &mut driver]);
+        server.run_pactl(&format!("{command} earpiece {faulty_value}"));
+        wait_for_alarm(&mut signaller, "earpiece_lost");
+        wait_for_alarm(&mut driver, "member_dropped");
+        server.run_pactl(&format!("{command} earpiece {normal_value}"));
+    }
 }

@@ -95,6 +95,24 @@ fn three_taps_on_a_talk_button_select_a_channel_when_there_is_none() {
 }
 
 #[test]
+fn three_taps_select_a_channel_while_presses_wait_for_the_microphone() {
+    let (cluster, anna, _listeners) = start_two_crews();
+    let mut button = TalkButton::create(&cluster, "event0");
+    let mut talker = HeadsetProcess::start(&anna, "-", &button.get_option());
+    button.set_connected(true);
+    run_ctl(&cluster, "leave anna crew");
+    wait_until("the talker has no channel, and no audio", || {
+        ["no_talk_channel", "microphone_lost"]
+            .iter()
+            .all(|cue| talker.count_events(json!({"cue": cue})) > 0)
+    });
+    let audio = encode_samples(generate_tone(400).take(3 * 48_000));
+    talker.child.0.stdin.as_mut().unwrap().write_all(&audio).unwrap();
+    [true, false].repeat(3).into_iter().for_each(|is_down| button.send_key(is_down));
+    talker.wait_for_event(json!({"event": "channel_selected", "channel": "yard"}));
+}
+
+#[test]
 fn a_channel_option_without_a_speak_right_selects_nothing_and_keeps_the_emergency_microphone() {
     let (_cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
     let mut listener = HeadsetProcess::start(&ben, "none", "--no-cues");

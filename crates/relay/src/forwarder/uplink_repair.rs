@@ -18,6 +18,8 @@ const MIN_NACK_INTERVAL_MICROS: u32 = 1000;
 /// After this many consecutive missing frames the link is down or the talker has stalled, and NACKs
 /// do not help.
 const MAX_MISSING_FRAME_COUNT: u8 = 8;
+/// Only a faulty sequence puts the expected frame further ahead of one that has yet to expire.
+const MAX_EXPECTED_DISTANCE: i32 = 32;
 
 /// The frame after the newest one of a talker.
 #[derive(Clone, Copy)]
@@ -58,7 +60,8 @@ impl NackTimers {
     ) {
         if let Some(expected) = &session.expected_frame
             && expected.id.stream == stamp.stream
-            && get_sequence_distance(expected.id.sequence, stamp.sequence) > 0
+            && (1..=MAX_EXPECTED_DISTANCE)
+                .contains(&get_sequence_distance(expected.id.sequence, stamp.sequence))
         {
             return;
         }

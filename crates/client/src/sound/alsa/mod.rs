@@ -4,6 +4,7 @@
 mod callback;
 mod definition;
 mod device;
+mod mixer;
 mod selection;
 mod sink;
 mod source;

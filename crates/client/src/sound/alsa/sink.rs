@@ -1,6 +1,7 @@
 //! The engine thread's end of an earpiece. Each block is rendered just before the callback that
 //! needs it, so the ring adds no whole period of delay.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cpal::traits::DeviceTrait;
@@ -141,6 +142,11 @@ impl Sink for AlsaSink {
 
     fn is_lost(&self) -> bool {
         self.device.is_lost
+            || self
+                .device
+                .connection
+                .as_ref()
+                .is_some_and(|connection| connection.is_muted.load(Relaxed))
     }
 
     fn get_position(&self) -> u64 {
@@ -165,9 +171,9 @@ mod tests {
         let clock = DeviceClock::new(48_000);
         let converter = RateConverter::new(48_000, 48_000).unwrap();
         let (updates, update_receiver) = crossbeam_channel::bounded(1);
-        let wake_position = Default::default();
+        let (wake_position, is_muted) = Default::default();
         let connection =
-            Connection { ring, reports, clock, converter, position: 240, wake_position };
+            Connection { ring, reports, clock, converter, position: 240, wake_position, is_muted };
         updates.send(Some(connection)).unwrap();
         let mut sink = AlsaSink::new(AlsaDevice::new(update_receiver));
         for (index, millis) in (0..).zip([0, 5, 10, 360, 365, 370]) {

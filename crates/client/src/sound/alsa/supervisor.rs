@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use cpal::traits::StreamTrait;
+use cpal::traits::{DeviceTrait, StreamTrait};
 use cpal::{Device, FromSample, SampleFormat, SizedSample, Stream, StreamConfig};
 use crossbeam_channel::{Receiver, Sender};
 use quayvox_audio::SAMPLE_RATE;
@@ -13,6 +13,7 @@ use quayvox_client_core::DeviceClock;
 use rtrb::{Consumer, RingBuffer};
 
 use super::callback::{Callback, CallbackReport};
+use super::mixer::{find_mixer_name, spawn_mute_monitor};
 use super::selection::{find_device, select_format};
 use crate::context::Context;
 use crate::notice::Notice;
@@ -46,6 +47,7 @@ pub(super) struct Connection<Ring> {
     pub position: u64,
     /// Shared with `Callback::wake_position`.
     pub wake_position: Arc<AtomicU64>,
+    pub is_muted: Arc<AtomicBool>,
 }
 
 /// Yields a connection each time that the device opens, and `None` each time that it is lost.
@@ -130,6 +132,8 @@ impl<Ring: RingEnd> Supervisor<Ring> {
             Direction::Input => RateConverter::new(config.sample_rate, SAMPLE_RATE)?,
             Direction::Output => RateConverter::new(SAMPLE_RATE, config.sample_rate)?,
         };
+        let output_id = device.id().ok().filter(|_| Ring::DIRECTION == Direction::Output);
+        let mixer_name = output_id.and_then(|id| find_mixer_name(id.id()));
         let (report_producer, reports) = RingBuffer::new(REPORT_CAPACITY);
         let wake_position = Arc::<AtomicU64>::default();
         let callback = Callback {
@@ -158,6 +162,7 @@ impl<Ring: RingEnd> Supervisor<Ring> {
             converter,
             position: 0,
             wake_position,
+            is_muted: mixer_name.map(spawn_mute_monitor).unwrap_or_default(),
         }));
         Ok(stream)
     }

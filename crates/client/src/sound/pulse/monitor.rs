@@ -5,15 +5,9 @@ use std::ffi::CString;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::thread;
-use std::time::Duration;
 
 use super::session::{ServerSession, connect_socket};
-use crate::sound::device::Direction;
-
-/// With `ECHO_TIMEOUT`, it must stay under the 2 s in which the other members are warned.
-const POLL_INTERVAL: Duration = Duration::from_millis(150);
-/// -60 dB, which the server shows as a volume of 10%.
-const MIN_AUDIBLE_GAIN: f32 = 0.001;
+use crate::sound::device::{Direction, MIN_AUDIBLE_GAIN, MUTE_POLL_INTERVAL};
 
 #[derive(Default)]
 pub struct StreamHealth {
@@ -46,13 +40,13 @@ impl StreamMonitor {
     fn poll_server(&self, health: &Weak<StreamHealth>) -> anyhow::Result<()> {
         let mut session = ServerSession::authenticate(connect_socket()?)?;
         loop {
-            thread::sleep(POLL_INTERVAL);
+            thread::sleep(MUTE_POLL_INTERVAL);
             let device = session.find_device(self.device_name.clone(), self.direction)?;
             let (device_index, gain) = session.find_stream(self.stream_index, self.direction)?;
             let Some(health) = health.upgrade().filter(|_| device_index == device.index) else {
                 return Ok(());
             };
-            health.is_muted.store(gain.min(device.gain) < MIN_AUDIBLE_GAIN, Relaxed);
+            health.is_muted.store(gain * device.gain < MIN_AUDIBLE_GAIN, Relaxed);
         }
     }
 }

@@ -15,6 +15,8 @@ pub struct RecordMutator {
     pub mutates_payloads: bool,
     /// The probability for each field of a frame's stamp, and of a supervision record.
     pub field_probability: f64,
+    /// Added to the sequence of each frame.
+    pub sequence_offset: u32,
     pub supervision_record_count: usize,
     random: SmallRng,
     /// By key.
@@ -26,6 +28,7 @@ impl RecordMutator {
         Self {
             mutates_payloads: false,
             field_probability: 0.0,
+            sequence_offset: 0,
             supervision_record_count: 0,
             random: SmallRng::seed_from_u64(seed),
             links: BTreeMap::new(),
@@ -74,6 +77,7 @@ impl RecordMutator {
 
     fn mutate_frame<'a>(&mut self, mut frame: Frame<'a>) -> Frame<'a> {
         let Frame { stamp, age, .. } = &mut frame;
+        stamp.sequence = stamp.sequence.wrapping_add(self.sequence_offset);
         let (mut site, mut burst_index) = (0, stamp.burst_index.into());
         self.mutate_integers([&mut stamp.stream.0, &mut stamp.sequence, &mut site]);
         self.mutate_integers([&mut stamp.capture_micros, &mut stamp.next_due_micros]);

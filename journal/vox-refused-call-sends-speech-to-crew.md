@@ -1,0 +1,11 @@
+# A refused call sent the rest of a sentence to the crew
+
+**Found by** an independent test of the clients.
+
+**Symptom.** With voice activation, the crew heard the caller 50 ms after the refusal.
+
+**Cause.** `abandon_call` did not wait for a pause. A later view could also cancel such a wait.
+
+**Fix.** It waits for a pause, as after a move. Only a new call, or 10 s, ends the wait early.
+
+**Tests.** `voice_activation_waits_for_a_pause_after_a_refused_call`.

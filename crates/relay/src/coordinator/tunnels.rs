@@ -60,6 +60,13 @@ fn find_direct_connection(peer: &Peer) -> Option<&Handshake> {
         .then_some(handshake)
 }
 
+/// Like `find_direct_connection`, and also returns a tunnel to `peer` whose trunk is up.
+fn find_carrying_connection(peer: &Peer) -> Option<&Handshake> {
+    let handshake = &peer.connection.as_ref()?.handshake;
+    let is_usable_tunnel = peer.state.is_up && is_tunnel(handshake.connection);
+    find_direct_connection(peer).or(is_usable_tunnel.then_some(handshake))
+}
+
 fn build_command(
     connection: ConnectionId,
     id: ConnectionId,
@@ -186,8 +193,7 @@ impl Tunnels {
             .by_node
             .get(&sender)
             .and_then(|peer| Some(peer.connection.as_ref()?.handshake.connection));
-        // A detour has one hop.
-        let Some(source) = source.filter(|source| !is_tunnel(*source)) else { return Vec::new() };
+        let Some(source) = source else { return Vec::new() };
         let mut send_body =
             |carrier, body| outbox.transport.push_back(build_command(carrier, connection, body));
         let build_connected = |setup: TunnelSetup, is_requester| {
@@ -240,7 +246,8 @@ impl Tunnels {
                 if !is_known && self.carried.len() < MAX_CARRIED_COUNT =>
             {
                 let destination = NodeId(std::mem::replace(&mut setup.peer, sender.0));
-                if let Some(next) = peers.by_node.get(&destination).and_then(find_direct_connection)
+                if let Some(next) =
+                    peers.by_node.get(&destination).and_then(find_carrying_connection)
                 {
                     self.carried.insert(
                         connection,
@@ -270,15 +277,13 @@ impl Tunnels {
                 (connection, TunnelBody::BulkData(message))
             }
             TransportCommand::Close { connection } if is_tunnel(connection) => {
-                return Some(build_command(
-                    self.endpoints.remove(&connection)?.carrier,
-                    connection,
-                    None,
-                ));
+                let carrier = self.endpoints.remove(&connection)?.carrier;
+                return self.translate_command(build_command(carrier, connection, None));
             }
             command => return Some(command),
         };
-        Some(build_command(self.endpoints.get(&id)?.carrier, id, Some(body)))
+        // The carrier may be a tunnel too.
+        self.translate_command(build_command(self.endpoints.get(&id)?.carrier, id, Some(body)))
     }
 
     /// Closes the tunnels that use a connection for which `is_lost` holds, and returns those that end here.
@@ -303,14 +308,14 @@ impl Tunnels {
             .collect()
     }
 
-    /// Like `close_tunnels`, for carriers whose trunk is no longer direct.
+    /// Like `close_tunnels`, for carriers whose connection no longer works.
     pub fn close_failed_tunnels(
         &mut self,
         peers: &Peers,
         outbox: &mut Outbox,
     ) -> Vec<ConnectionId> {
         let find_carrier = |connection| {
-            find_direct_connection(peers.by_node.get(peers.by_connection.get(&connection)?)?)
+            find_carrying_connection(peers.by_node.get(peers.by_connection.get(&connection)?)?)
         };
         self.close_tunnels(|connection| find_carrier(connection).is_none(), outbox)
     }

@@ -4,11 +4,15 @@ use std::iter::Peekable;
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{
-    Deadline, FrameId, HeaderCodec, LinkClock, PeerTime, Record, Records, Stamp, is_voice_datagram,
+    Deadline, FrameId, Header, HeaderCodec, LinkClock, PeerTime, Record, Records, Stamp,
+    is_voice_datagram,
 };
+use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::trunk::{EncapsulatedDatagram, Feedback, Heartbeat, Routing};
-use quayvox_routing::{Role, Topology};
+use quayvox_protocol::trunk::{
+    ENCAPSULATION_SIZE, EncapsulatedDatagram, Feedback, Heartbeat, Routing,
+};
+use quayvox_routing::{NodeId, Role, Topology};
 
 use super::cache::FrameCache;
 use super::line::Lines;
@@ -55,7 +59,7 @@ impl TrunkReceiver<'_> {
         let opened = link.open(now, datagram)?;
         let lost_count = opened.counter.saturating_sub(expected_counter);
         if let Some(datagram) = EncapsulatedDatagram::from_records(opened.records.clone()) {
-            return self.carry_datagram(&datagram).map(|()| None);
+            return self.carry_datagram(now, id.node, &datagram).map(|()| None);
         }
         let routing = Routing::from_records(opened.records.clone())?;
         let was_synchronized = link.clock.is_synchronized();
@@ -148,17 +152,35 @@ impl TrunkReceiver<'_> {
         }))
     }
 
-    /// Passes on a datagram between two relays that do not reach each other.
-    fn carry_datagram(&mut self, datagram: &EncapsulatedDatagram) -> Result<(), DropReason> {
+    /// Passes on a datagram between two relays that do not reach each other. Only the first
+    /// carrier may use a detour of its own, so no datagram loops.
+    fn carry_datagram(
+        &mut self,
+        now: LocalTime,
+        sender: NodeId,
+        datagram: &EncapsulatedDatagram,
+    ) -> Result<(), DropReason> {
         let relay = self.topology.nodes.get(&datagram.destination);
         let relay = relay.filter(|node| node.role == Role::Relay).ok_or(DropReason::NotRouted)?;
         if !is_voice_datagram(datagram.as_bytes()) {
             return Err(DropReason::Malformed);
         }
-        let trunk = self.trunks.find_index(relay.id).map(|index| &self.trunks.trunks[index]);
-        let address = trunk.map_or(relay.address, |trunk| trunk.address);
         self.counters.increment(Counter::DetourDatagramsCarried);
-        self.trunks.sealed_datagrams.push_datagram(address, datagram.as_bytes())
+        let datagram = datagram.as_bytes();
+        let Some(index) = self.trunks.find_index(relay.id) else {
+            return self.trunks.sealed_datagrams.push_datagram(relay.address, datagram);
+        };
+        let origin = TrunkId::from_session_index(Header::parse(datagram)?.session.index);
+        let via = self.trunks.trunks[index].via.filter(|via| {
+            *via != sender
+                && origin.is_some_and(|origin| origin.node == sender)
+                && datagram.len() + ENCAPSULATION_SIZE <= MAX_DATAGRAM_SIZE
+        });
+        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        buffer[..datagram.len()].copy_from_slice(datagram);
+        let Transmit { destination, length } =
+            self.trunks.route_datagram(now, (index, via), &mut buffer, datagram.len());
+        self.trunks.sealed_datagrams.push_datagram(destination, &buffer[..length])
     }
 
     /// Queues one NACK for each missing frame that directly precedes `stamp`. `repair_age` is the

@@ -53,3 +53,38 @@ fn a_detour_survives_either_carrier_and_ends_with_the_cut() {
         assert_eq!(cluster.take_frame_counts(), [0, 420]);
     }
 }
+
+/// Adds to `crosses_cut`: relay `PORT` of the first site reaches no other site.
+fn is_off_wan<const PORT: u16>(source: u16, destination: u16) -> bool {
+    crosses_cut(source, destination)
+        || source.min(destination) == PORT && (3..=6).contains(&source.max(destination))
+}
+
+#[test]
+fn a_relay_off_the_wan_uses_its_partners_detour_within_1_s() {
+    for (port, is_blocked) in (1..).zip([is_off_wan::<1>, is_off_wan::<2>]) {
+        let mut cluster = start_with_cut();
+        cluster.headsets[0].relays.retain(|relay| relay.0 == port);
+        cluster.run_for_ms(1000);
+        cluster.send_frames(0, 10);
+        cluster.is_blocked = is_blocked;
+        cluster.send_frames(0, 50);
+        cluster.take_frame_counts();
+        cluster.send_frames(0, 500);
+        assert_eq!(cluster.take_frame_counts(), [0, 500]);
+        assert!(cluster.headsets[0].reachability.has_listeners);
+    }
+}
+
+#[test]
+fn a_relay_that_restarts_off_the_wan_gets_keys_and_presence_through_two_relays() {
+    let mut cluster = start_with_cut();
+    cluster.is_blocked = is_off_wan::<1>;
+    cluster.restart_relay(1);
+    cluster.run_for_ms(500);
+    cluster.attach_headset(0, 1);
+    cluster.run_for_ms(10_000);
+    cluster.send_frames(0, 10);
+    assert_eq!(cluster.take_frame_counts(), [0, 10]);
+    assert!(cluster.headsets[0].reachability.has_listeners);
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quayvox_harness::report::GroupReport;
 use quayvox_harness::{History, Report, Scenario, analyze};
 use quayvox_simulator::simulate_scenario;
+use rayon::prelude::*;
 
 fn run_scenario(text: &str, overrides: &[&str]) -> (History, Report) {
     let overrides = Vec::from_iter(overrides.iter().map(|text| text.to_string()));
@@ -128,6 +129,20 @@ fn audio_resumes_within_a_second_when_a_site_loses_both_relays() {
         );
         assert!(report.silence_ms.unwrap().max <= 1000.0, "{seed}");
     }
+}
+
+#[test]
+fn a_fallback_takes_at_most_a_second_on_any_seed() {
+    let site_loss = ["warm_up_s=3", "duration_s=6", "network.wan.capacity_mbit_s=0"];
+    let drain_crash = include_str!("../../../scenarios/drain-crash.toml");
+    (1..=24).into_par_iter().for_each(|seed| {
+        let seed = format!("seed={seed}");
+        for (text, overrides) in [(FALLBACK, &site_loss[..]), (drain_crash, &[])] {
+            let (_, report) = run_scenario(text, &[overrides, &[&seed]].concat());
+            let max_ms = report.silence_ms.unwrap().max;
+            assert!(max_ms <= 1000.0, "{max_ms} ms with {seed} and {overrides:?}");
+        }
+    });
 }
 
 fn run_detour(overrides: &[&str]) -> (History, Report) {

@@ -128,7 +128,8 @@ impl Connections {
 
         let usable_count = self.count_usable_sessions(now, self.sites.site);
         let is_complete = usable_count >= self.sites.ranked_relays.len().clamp(1, SESSION_COUNT)
-            && (self.link.is_congested() || !self.is_site_silent(now));
+            && (self.link.is_congested() && !self.search.is_link_clear(now)
+                || !self.is_site_silent(now));
         if !is_complete {
             if !self.defers_standby_replacement(now) {
                 self.connect_draining_relay(now, outputs);
@@ -170,7 +171,9 @@ impl Connections {
             self.search.end_search();
         } else if self.search.schedule_round(now, INITIAL_SEARCH_DELAY * is_starting.into())
             && (self.is_handshake_due(now) && !self.link.is_collapsed()
-                || self.cell_sensor.is_clear(now))
+                || self.cell_sensor.is_clear(now)
+                || now - self.link.datagram_at >= SITE_SILENCE / 2
+                    && !self.search.has_found_congestion(now))
             && !(is_starting && self.handshakes.has_connection())
         {
             let mut relays = self.sites.rank_all_relays();
@@ -179,7 +182,7 @@ impl Connections {
                 .retain(|relay| self.find_session(relay.id).is_none_or(|session| session.is_reset));
             let links =
                 if self.backup.is_some() { &LinkIndex::ALL } else { LinkIndex::First.as_slice() };
-            self.search.start_round(now, &relays, links);
+            self.search.start_round(now, &relays, links, self.link.is_congested());
         }
         self.handshakes.mark_dead_relays(|node| self.search.is_dead(now, node));
         // On a full line, a silence is more likely loss than a failed relay.
@@ -236,7 +239,7 @@ impl Connections {
             is_standby_deferred: self.has_been_balanced
                 && self.get_primary().is_some_and(|primary| primary.defers_standby),
             is_collapsed: self.link.is_collapsed(),
-            is_cell_clear: self.cell_sensor.is_clear(now),
+            is_cell_clear: self.cell_sensor.is_clear(now) || self.search.is_link_clear(now),
             link_silence: now - self.link.datagram_at,
             is_contended: self.get_plan().level > CongestionLevel::Clear,
             is_congested: self.link.is_congested(),

@@ -19,7 +19,7 @@ const SECOND_HANDSHAKE_FACTOR: f32 = 10.0;
 /// The longest interval between two handshakes with another site, whose line all of this site's
 /// headsets share: for a supervised headset with no relay, for any other with none, and for a standby.
 const FALLBACK_INTERVALS: [Duration; 3] =
-    [Duration::from_millis(600), Duration::from_secs(4), Duration::from_secs(10)];
+    [Duration::from_millis(450), Duration::from_secs(4), Duration::from_secs(10)];
 /// A starting headset tries this many relays of other sites outside its backoff, because a timeout
 /// does not tell a collapsed cell from a failed site.
 const INITIAL_FALLBACK_COUNT: u32 = 2;
@@ -36,7 +36,7 @@ pub(super) struct Service {
     pub is_line_full: bool,
     pub is_contended: bool,
     pub is_collapsed: bool,
-    /// The `CellSensor` has just found no queue, which overrides earlier signs of congestion.
+    /// Probes have just found no queue, which overrides earlier signs of congestion.
     pub is_cell_clear: bool,
     /// The time since the latest datagram from any relay.
     pub link_silence: Duration,

@@ -174,7 +174,9 @@ impl Connections {
         if let Some(&Handshake { connection, .. }) = expired {
             outputs.commands.push_back(TransportCommand::Close { connection });
             self.pacer.record_timeout();
-            self.handle_closed(now, connection);
+            if let Some(relay) = self.handle_closed(now, connection) {
+                self.search.record_timeout(relay, LocalTime::default());
+            }
         }
     }
 
@@ -289,6 +291,7 @@ impl Connections {
         let has_timed_out =
             attempt.is_some_and(|attempt| now - attempt.started_at >= CONNECT_TIMEOUT);
         if has_timed_out && !is_starting_fallback {
+            self.search.record_timeout(relay, now - CONNECT_TIMEOUT);
             self.pacer.record_timeout();
         }
         self.delay_retry(now, relay, self.choose_retry_delay(now, has_timed_out));

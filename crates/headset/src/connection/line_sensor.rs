@@ -27,7 +27,7 @@ const FIRST_ROUND_DELAY: Range<Duration> = Duration::from_millis(400)..Duration:
 /// Safety-critical crews, which do not probe, lead by at least this.
 const MIN_FIRST_ROUND_DELAY: Duration = Duration::from_millis(50);
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
-const PROBES_PER_ROUND: u32 = 3;
+const PROBES_PER_ROUND: u32 = 4;
 /// A round trip this far above the line's own shows a queue.
 const MAX_EXCESS_DELAY: Duration = Duration::from_millis(20);
 /// The longest wait after the first round that fails. It doubles in the next two.

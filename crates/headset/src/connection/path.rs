@@ -148,7 +148,10 @@ impl Path {
         if ping_sent_at >= self.min_ping_time {
             self.unanswered_since = None;
             let needs_samples = !self.is_synchronized() || !is_timely && self.is_suspect();
-            self.next_ping_at = if needs_samples {
+            // The second reply makes the path live, so speech waits for it.
+            self.next_ping_at = if self.pong_count == 1 && round_trip < SILENCE_TIMEOUT / 3 {
+                now
+            } else if needs_samples {
                 now + (round_trip * 2).clamp(PROBE_INTERVAL / 2, PING_INTERVAL / 2)
             } else {
                 next_regular_ping
@@ -200,6 +203,14 @@ impl Path {
     /// After two replies, the relay has received a clock echo and accepts frames.
     pub(super) fn is_live(&self, now: LocalTime) -> bool {
         self.pong_count >= 2 && !self.is_silent(now)
+    }
+
+    /// Returns whether the next ping makes the path live or announces a change, and follows few
+    /// unanswered ones.
+    pub(super) fn has_urgent_ping(&self) -> bool {
+        let is_announcing =
+            self.min_ping_time >= self.unanswered_since.unwrap_or(self.last_ping_at);
+        (self.pong_count < 2 || is_announcing) && self.unanswered_count < 4
     }
 
     pub(super) fn is_slow(&self) -> bool {

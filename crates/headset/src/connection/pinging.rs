@@ -16,6 +16,8 @@ use crate::repair::{CongestionLevel, LineUse, Observation, Request};
 const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(200);
 /// While speech crosses the line to this headset, its pings tell the relay of the queue this often.
 const LINE_FEEDBACK_INTERVAL: Duration = Duration::from_millis(450);
+/// During speech, the primary is pinged after this long with no datagram.
+const MAX_SPEECH_SILENCE: Duration = Duration::from_millis(140);
 
 impl Connections {
     pub fn build_ping(&mut self, session_index: usize, applied: Option<Revision>) -> Ping {
@@ -227,6 +229,9 @@ impl Connections {
 
     /// Probes the primary, within the budget, after a frame has missed its deadline.
     pub fn check_primary(&mut self, now: LocalTime) {
+        self.missed_frame_at = now;
+        self.next_timeout =
+            self.next_timeout.min(now.max(self.link.datagram_at + self.get_max_speech_silence()));
         let is_unchecked = |primary: &RelaySession| {
             !primary.path.is_probing() && now - primary.path.pong_at > 4 * PROBE_INTERVAL
         };
@@ -242,11 +247,34 @@ impl Connections {
         }
     }
 
+    fn get_max_speech_silence(&self) -> Duration {
+        match (self.link.controller.line, self.get_plan().level) {
+            (LineUse::Full, _) => self.ping_interval,
+            (_, CongestionLevel::Clear) => MAX_SPEECH_SILENCE,
+            _ => MAX_SPEECH_SILENCE * 3 / 2,
+        }
+    }
+
+    /// Pings the primary if no datagram has followed a missed frame, at any congestion level.
+    /// Returns when to call it again.
+    pub(super) fn check_link_silence(&mut self, now: LocalTime) -> Option<LocalTime> {
+        let due_at = (self.missed_frame_at > self.link.datagram_at)
+            .then(|| self.link.datagram_at + self.get_max_speech_silence())?;
+        if due_at <= now {
+            self.request_ping(now);
+        }
+        Some(due_at).filter(|time| *time > now)
+    }
+
     /// Sends the pings that are due before the next frame now, to share a datagram or a wake-up.
     pub fn advance_regular_pings(&mut self, now: LocalTime) {
         let has_airtime = self.get_plan().uplink_copy_count > 1;
         let is_line_shared = self.link.controller.line == LineUse::Shared;
-        for RelaySession { path, .. } in &mut self.sessions {
+        // Unless its link is clean, a talker's fallback needs the time until a regular ping.
+        let needs_reply = (self.get_plan().is_lossy
+            || self.get_plan().level > CongestionLevel::Clear)
+            && now - self.link.datagram_at >= self.get_max_speech_silence();
+        for RelaySession { node, path, .. } in &mut self.sessions {
             // Only its pings show a talker that the site's last relay has failed.
             let is_urgent = has_airtime
                 && path.is_last_of_site
@@ -257,7 +285,10 @@ impl Connections {
                 && !path.outbox.is_empty()
                 && now - path.last_ping_at >= PING_INTERVAL / 2;
             if path.is_synchronized()
-                && (is_urgent || is_overdue || path.next_ping_at <= now + FRAME_DURATION)
+                && (is_urgent
+                    || is_overdue
+                    || needs_reply && self.primary == Some(*node) && !path.outbox.is_empty()
+                    || path.next_ping_at <= now + FRAME_DURATION)
             {
                 path.request_ping(now);
                 self.next_timeout = path.next_ping_at.min(self.next_timeout);
@@ -289,10 +320,16 @@ impl Connections {
             self.sessions.iter().position(|session| session.path.next_ping_at <= now)
         {
             let others = self.compare_paths(now, index);
+            let has_lost_relay = self.has_been_balanced
+                && (self.primary == Some(self.sessions[index].node) || !self.has_live_session(now));
             let session = &mut self.sessions[index];
             let regular_at =
                 session.path.last_ping_at + self.link.get_free_ping_interval(&session.path);
+            // Probes of the failed relays have used up the budget, and speech waits for this ping.
+            let restores_speech =
+                has_lost_relay && !session.path.is_synchronized() && session.path.has_urgent_ping();
             if (session.path.verified_until..regular_at).contains(&now)
+                && !restores_speech
                 && !self.link.controller.try_spend(now, Request::Ping)
             {
                 session.path.next_ping_at = regular_at.min(now + 4 * PROBE_INTERVAL);

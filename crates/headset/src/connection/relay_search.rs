@@ -18,6 +18,8 @@ const TOKEN_FLAGS: u32 = 7;
 /// The first `FAST_ROUND_COUNT` rounds follow each other at `FAST_INTERVAL`.
 const FAST_ROUND_COUNT: u32 = 5;
 const FAST_INTERVAL: Duration = Duration::from_millis(50);
+/// The first reply may wait behind handshakes, and a whole site's second rounds would add to that queue.
+const FIRST_INTERVAL: Duration = Duration::from_millis(130);
 const SLOW_INTERVAL: Duration = Duration::from_millis(500);
 /// A relay is dead after this many unanswered probes in a row, if another relay answers.
 const MAX_UNANSWERED_COUNT: u32 = 3;
@@ -25,6 +27,9 @@ const MAX_UNANSWERED_COUNT: u32 = 3;
 const REPLY_LIFETIME: Duration = Duration::from_millis(1600);
 /// The most relays in one round. The others follow in later rounds.
 const MAX_ROUND_SIZE: usize = 16;
+/// This many replies in a row, each within `MAX_TIMELY_ROUND_TRIP`, show that the link has no queue.
+const MIN_TIMELY_REPLY_COUNT: u32 = 2;
+const MAX_TIMELY_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Default)]
 struct ProbeHistory {
@@ -46,6 +51,10 @@ pub(super) struct RelaySearch {
     answered_probe_at: LocalTime,
     /// The latest reply on each link.
     link_reply_times: [LocalTime; 2],
+    /// Since the latest late reply.
+    timely_reply_count: u32,
+    /// A handshake has timed out although its relay answered probes, as in a collapsed cell.
+    has_timed_out: bool,
     pending_probes: VecDeque<(SocketAddr, LinkIndex)>,
 }
 
@@ -60,7 +69,14 @@ impl RelaySearch {
     }
 
     /// Probes `relays`, in order of preference, up to the first that is expected to attach.
-    pub fn start_round(&mut self, now: LocalTime, relays: &[&Node], links: &[LinkIndex]) {
+    /// While the link `is_congested`, and no reply contradicts that, a round has only one probe.
+    pub fn start_round(
+        &mut self,
+        now: LocalTime,
+        relays: &[&Node],
+        links: &[LinkIndex],
+        is_congested: bool,
+    ) {
         let mut targets: Vec<&Node> = Vec::new();
         for relay in relays {
             let history = self.get_history(relay.id);
@@ -68,7 +84,10 @@ impl RelaySearch {
             let has_undecided_relay = targets
                 .iter()
                 .any(|other| !self.is_dead(now, other.id) && !self.has_replied(now, other.id));
-            if has_undecided_relay || now - history.replied_at >= SLOW_INTERVAL / 2 {
+            if has_undecided_relay
+                || is_congested && self.timely_reply_count == 1
+                || now - history.replied_at >= SLOW_INTERVAL / 2
+            {
                 targets.push(relay);
             }
             let is_expected = self.round_count == 0
@@ -78,7 +97,9 @@ impl RelaySearch {
             }
         }
         targets.sort_by_key(|relay| self.get_history(relay.id).probed_at);
-        for relay in targets.into_iter().take(MAX_ROUND_SIZE) {
+        let max_count =
+            if is_congested && self.timely_reply_count == 0 { 1 } else { MAX_ROUND_SIZE };
+        for relay in targets.into_iter().take(max_count) {
             let history = self.relays.entry(relay.id).or_default();
             history.probed_at = now;
             history.unanswered_count = history.unanswered_count.saturating_add(1);
@@ -88,8 +109,12 @@ impl RelaySearch {
             self.pending_probes.extend(links.iter().map(|link| (relay.address, *link)));
         }
         self.round_count = self.round_count.saturating_add(1);
-        let is_fast = self.round_count < FAST_ROUND_COUNT;
-        self.next_round_at = Some(now + if is_fast { FAST_INTERVAL } else { SLOW_INTERVAL });
+        let interval = match self.round_count {
+            1 => FIRST_INTERVAL,
+            ..FAST_ROUND_COUNT => FAST_INTERVAL,
+            _ => SLOW_INTERVAL,
+        };
+        self.next_round_at = Some(now + interval);
     }
 
     pub fn write_probe(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
@@ -106,12 +131,40 @@ impl RelaySearch {
         (history.replied_at, history.unanswered_count, history.suspected_at) = (now, 0, None);
         let micros = (now.as_micros() as u32).wrapping_sub(reply.token | TOKEN_FLAGS) as i32;
         let sent_at = now - Duration::from_micros(micros.max(0) as u64);
+        let is_timely = now - sent_at <= MAX_TIMELY_ROUND_TRIP;
+        self.timely_reply_count =
+            if is_timely { self.timely_reply_count.saturating_add(1) } else { 0 };
+        // The link has returned, so the fast rounds can now tell the dead relays from the others.
+        if is_timely
+            && self.round_count >= FAST_ROUND_COUNT
+            && now - self.answered_probe_at >= REPLY_LIFETIME
+        {
+            (self.round_count, self.next_round_at) = (1, Some(now));
+        }
         self.answered_probe_at = self.answered_probe_at.max(sent_at);
         self.link_reply_times[usize::from(reply.token & SECOND_LINK_TOKEN_BIT != 0)] = now;
     }
 
     pub fn record_refusal(&mut self, relay: NodeId) {
         self.relays.entry(relay).or_default().has_refused = true;
+    }
+
+    pub fn record_timeout(&mut self, relay: NodeId, started_at: LocalTime) {
+        self.has_timed_out |= self.get_history(relay).replied_at > started_at;
+    }
+
+    /// Returns whether replies have shown a queue or a collapse, which further probes would prolong.
+    pub fn has_found_congestion(&self, now: LocalTime) -> bool {
+        let has_recent_reply =
+            self.link_reply_times.iter().any(|time| now - *time < REPLY_LIFETIME);
+        self.has_timed_out || has_recent_reply && self.timely_reply_count == 0
+    }
+
+    /// Returns whether replies show that no queue explains the silence of the sessions.
+    pub fn is_link_clear(&self, now: LocalTime) -> bool {
+        self.timely_reply_count >= MIN_TIMELY_REPLY_COUNT
+            && !self.has_timed_out
+            && now - self.answered_probe_at < REPLY_LIFETIME
     }
 
     fn get_history(&self, relay: NodeId) -> ProbeHistory {

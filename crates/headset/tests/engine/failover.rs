@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_headset::{Cue, Event, Headset, HeadsetConfig};
+use quayvox_headset::{CongestionLevel, Cue, Event, Headset, HeadsetConfig};
 use quayvox_protocol::datagram::{LineProbe, LinkIndex};
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
 use quayvox_routing::operation::UpdateNode;
@@ -334,9 +334,7 @@ fn audio_resumes_within_1_s_through_the_only_running_relay() {
     }
 }
 
-/// Known issue: the silence lasts about 1.2 s.
 #[test]
-#[should_panic(expected = "ms with relay")]
 fn audio_resumes_within_1_s_when_the_relays_of_a_fallback_fail_too() {
     for running_index in 3..6 {
         let mut testbed = Testbed::start_with_relays(2, 3);
@@ -432,5 +430,45 @@ fn handshakes_use_only_the_link_on_which_a_relay_answers() {
             let links = engine.select_links(now, &[0xc0; 1200]);
             assert!(elapsed_millis < 500 || links == [working_link], "at {elapsed_millis} ms");
         }
+    }
+}
+
+#[test]
+fn earlier_congestion_does_not_delay_a_fallback() {
+    for (index, clean_delay_ms) in [(TALKER, 0.2), (TALKER, 2.0), (LISTENER, 0.2), (LISTENER, 2.0)]
+    {
+        let mut testbed = Testbed::start(2);
+        let delay_link = |testbed: &mut Testbed, delay_ms, duration_millis| {
+            testbed.clients[index].profile = create_clean_link(delay_ms);
+            testbed.advance_millis(duration_millis);
+        };
+        delay_link(&mut testbed, clean_delay_ms, 20_000);
+        let silence_millis = measure_silence_millis(&mut testbed, |testbed| {
+            for (delay_ms, duration_millis) in
+                [(100.0, 2000), (clean_delay_ms, 2000), (100.0, 4000), (clean_delay_ms, 300)]
+            {
+                delay_link(testbed, delay_ms, duration_millis);
+            }
+            let level = testbed.clients[index].engine.get_status(testbed.now).link.congestion;
+            assert!(level >= CongestionLevel::Congested, "client {index} is {level:?}");
+            testbed.clear_events();
+            testbed.advance_millis(100);
+            (0..2).for_each(|index| testbed.kill_relay(index));
+        });
+        assert!(silence_millis <= 1000, "{silence_millis} ms, client {index}, {clean_delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_headset_that_started_with_no_relay_finds_the_first_one_within_1_s() {
+    for (running_index, outage_millis) in (0..4).zip([7000, 19_000, 31_000, 60_000]) {
+        let mut testbed = Testbed::start(1);
+        (0..4).filter(|index| *index != running_index).for_each(|index| testbed.kill_relay(index));
+        testbed.restart_client(0);
+        testbed.set_link_state(0, LinkState::Down);
+        testbed.advance_millis(outage_millis);
+        testbed.set_link_state(0, LinkState::Up);
+        testbed.advance_millis(1000);
+        assert!(testbed.clients[0].engine.is_link_up(testbed.now), "relay {running_index}");
     }
 }

@@ -169,7 +169,7 @@ impl Forwarder {
     }
 
     pub(super) fn report_trunk_changes(&mut self, now: LocalTime, index: usize) {
-        self.trunks.update_detour(now, index);
+        self.trunks.update_detour(index);
         let trunk = &mut self.trunks.trunks[index];
         let (node, state, has_failed) = (trunk.id.node, trunk.get_state(), trunk.has_peer_failed());
         let is_mesh = trunk.remote_site.is_none();

@@ -141,11 +141,11 @@ impl Trunk {
     }
 
     /// `via` is the carrying relay, with its site unless that is this relay's.
-    pub fn set_detour(&mut self, now: LocalTime, via: Option<(NodeId, Option<SiteId>)>) {
+    pub fn set_detour(&mut self, via: Option<(NodeId, Option<SiteId>)>) {
         let (via, via_site) = (via.map(|(node, _)| node), via.and_then(|(_, site)| site));
         if std::mem::replace(&mut self.via, via) != via {
-            self.feedback.record_path_change(now);
             let via = via_site.filter(|_| via_site != self.remote_site);
+            self.feedback.set_detour_site(via);
             self.line = self.remote_site.or(via_site).map(|site| LineId { site, via });
         }
         let is_local = self.remote_site.is_none() && via.or(self.inbound_path.via).is_none();

@@ -144,7 +144,7 @@ impl TrunkTable {
     }
 
     /// Makes the trunk with `index` send on the path that its peer has chosen.
-    pub fn update_detour(&mut self, now: LocalTime, index: usize) {
+    pub fn update_detour(&mut self, index: usize) {
         let trunk = &self.trunks[index];
         let via = trunk
             .heartbeat
@@ -152,7 +152,7 @@ impl TrunkTable {
             .filter(|_| trunk.is_up())
             .and_then(|node| self.find_index(NodeId(node)));
         let via = via.map(|index| (self.trunks[index].id.node, self.trunks[index].remote_site));
-        self.trunks[index].set_detour(now, via);
+        self.trunks[index].set_detour(via);
     }
 
     /// Returns the next relay through which to probe the trunk with `index`, which is down. A relay

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quayvox_protocol::datagram::{ClockEcho, MAX_CLOCK_DRIFT_PPM, PeerTime};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::Feedback;
+use quayvox_routing::SiteId;
 
 const FEEDBACK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_UNREPORTED_COUNT: usize = 2048;
@@ -71,7 +72,9 @@ pub(in crate::forwarder) struct FeedbackExchange {
     received_count: u16,
     reported_at: LocalTime,
     base_transit: BaseTransit,
-    path_changed_at: LocalTime,
+    /// Replaces `base_transit` during a detour through this third site. Any other path crosses the
+    /// direct line, whose queue a new minimum would hide.
+    detour: Option<(SiteId, BaseTransit)>,
 }
 
 impl FeedbackExchange {
@@ -105,8 +108,10 @@ impl FeedbackExchange {
         self.unreported.push_back(now);
     }
 
-    pub fn record_path_change(&mut self, now: LocalTime) {
-        self.path_changed_at = now;
+    pub fn set_detour_site(&mut self, site: Option<SiteId>) {
+        if self.detour.as_ref().map(|(site, _)| *site) != site {
+            self.detour = site.map(|site| (site, BaseTransit::default()));
+        }
     }
 
     pub fn convert_feedback(
@@ -127,9 +132,10 @@ impl FeedbackExchange {
         if now - std::mem::replace(&mut self.reported_at, now) > MAX_REPORT_INTERVAL {
             counts = DeliveryCounts::default();
         }
-        let valid_from = valid_from.max(self.path_changed_at);
+        let base_transit =
+            self.detour.as_mut().map_or(&mut self.base_transit, |(_, transit)| transit);
         let excess_delay =
-            self.base_transit.compute_excess(sent_at, feedback.received_at_micros, valid_from);
+            base_transit.compute_excess(sent_at, feedback.received_at_micros, valid_from);
         Sample { sent_at, excess_delay, counts: Some(counts) }
     }
 }

@@ -185,6 +185,13 @@ impl Connections {
             self.search.start_round(now, &relays, links, self.link.is_congested());
         }
         self.handshakes.mark_dead_relays(|node| self.search.is_dead(now, node));
+        // A path may pass probes, and drop the larger datagrams of a handshake.
+        for node in Vec::from_iter(self.handshakes.iter_stalled_relays(now)) {
+            if self.search.has_replied(now, node) && self.search.is_link_clear(now) {
+                self.search.record_refusal(node);
+                self.handshakes.mark_dead_relays(|other| other == node);
+            }
+        }
         // On a full line, a silence is more likely loss than a failed relay.
         let is_line_full = self.link.controller.line == LineUse::Full;
         self.pacer.refund_fallback(|node| {
@@ -193,7 +200,9 @@ impl Connections {
                     && session.path.is_synchronized()
                     && session.path.is_silent(now)
             };
-            self.search.is_dead(now, node) || !is_line_full && self.sessions.iter().any(has_failed)
+            self.search.is_dead(now, node)
+                || self.handshakes.is_relay_dead(node)
+                || !is_line_full && self.sessions.iter().any(has_failed)
         });
     }
 
@@ -304,7 +313,7 @@ impl Connections {
         for relays in self.sites.iter_other_sites().collect::<Vec<_>>() {
             let is_running = |node: &&NodeId| match self.find_session(**node) {
                 Some(session) => !session.path.is_silent(now),
-                None => !self.search.is_dead(now, **node),
+                None => !self.search.is_dead(now, **node) && !self.handshakes.is_relay_dead(**node),
             };
             let candidates =
                 self.find_candidates(now, relays.iter().filter(is_running).take(SESSION_COUNT));

@@ -22,6 +22,8 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 /// A completed handshake shows that the link is back. A silent session then has this long to answer
 /// before it is replaced.
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(60);
+/// On a link with no queue, a handshake takes longer only if it loses several flights.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Replaces `RETRY_DELAY` while no session is live, after a timeout or the end of a session.
 const URGENT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -106,6 +108,14 @@ impl Handshakes {
             attempt.is_relay_dead =
                 attempt.handshake.is_none() && (attempt.is_relay_dead || is_dead(attempt.node));
         }
+    }
+
+    /// Yields the relays whose attempt has not connected within `STALL_TIMEOUT`.
+    pub fn iter_stalled_relays(&self, now: LocalTime) -> impl Iterator<Item = NodeId> {
+        let is_stalled = move |attempt: &&Attempt| {
+            attempt.handshake.is_none() && now - attempt.started_at >= STALL_TIMEOUT
+        };
+        self.attempts.iter().filter(is_stalled).map(|attempt| attempt.node)
     }
 
     pub fn is_relay_dead(&self, node: NodeId) -> bool {

@@ -255,15 +255,27 @@ impl Connections {
         }
     }
 
-    /// Pings the primary if no datagram has followed a missed frame, at any congestion level.
-    /// Returns when to call it again.
-    pub(super) fn check_link_silence(&mut self, now: LocalTime) -> Option<LocalTime> {
-        let due_at = (self.missed_frame_at > self.link.datagram_at)
-            .then(|| self.link.datagram_at + self.get_max_speech_silence())?;
-        if due_at <= now {
-            self.request_ping(now);
+    /// Returns when the link's silence, after a missed frame or a ping, makes a ping due at any
+    /// congestion level: to the primary, and to all relays.
+    pub(super) fn get_silence_deadlines(&self) -> [Option<LocalTime>; 2] {
+        let datagram_at = self.link.datagram_at;
+        let unanswered_since = self.get_primary().and_then(|primary| primary.path.unanswered_since);
+        [
+            (self.missed_frame_at > datagram_at)
+                .then(|| datagram_at + self.get_max_speech_silence()),
+            (unanswered_since.filter(|since| *since > datagram_at))
+                .map(|since| since + SUSPICION_TIMEOUT * 3 / 2),
+        ]
+    }
+
+    pub(super) fn check_link_silence(&mut self, now: LocalTime) {
+        let [needs_primary, needs_all] =
+            self.get_silence_deadlines().map(|time| time.is_some_and(|time| time <= now));
+        for RelaySession { node, path, .. } in &mut self.sessions {
+            if needs_all || needs_primary && self.primary == Some(*node) {
+                path.request_ping(now);
+            }
         }
-        Some(due_at).filter(|time| *time > now)
     }
 
     /// Sends the pings that are due before the next frame now, to share a datagram or a wake-up.

@@ -472,3 +472,23 @@ fn a_headset_that_started_with_no_relay_finds_the_first_one_within_1_s() {
         assert!(testbed.clients[0].engine.is_link_up(testbed.now), "relay {running_index}");
     }
 }
+
+#[test]
+fn relays_that_answer_only_probes_do_not_keep_a_headset_from_the_last_one() {
+    let testbed = Testbed::start(1);
+    let topology = testbed.control.get_state().snapshot.topology.clone();
+    let config = HeadsetConfig::new(UserId(1), HeadsetId(1), SiteId(0), topology);
+    let mut engine = Headset::with_state(config, None, 1, testbed.now);
+    let (mut buffer, mut dial_count) = ([0; MAX_DATAGRAM_SIZE], 0);
+    for elapsed_millis in (0..2500).step_by(10) {
+        let now = testbed.now + Duration::from_millis(elapsed_millis);
+        engine.handle_timeout(now);
+        while let Some(transmit) = engine.poll_transmit(now, &mut buffer) {
+            let probe = LineProbe::parse(&buffer[..transmit.length]).unwrap();
+            let reply = LineProbe { is_reply: true, ..probe };
+            engine.handle_datagram(now, transmit.destination, &mut reply.encode());
+        }
+        dial_count += std::iter::from_fn(|| engine.poll_transport()).count();
+    }
+    assert_eq!(dial_count, 4);
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quayvox_headset::{CongestionLevel, Cue, Event, Headset, HeadsetConfig};
 use quayvox_protocol::datagram::{LineProbe, LinkIndex};
-use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, Timed};
+use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed};
 use quayvox_routing::operation::UpdateNode;
 use quayvox_routing::{HeadsetId, SiteId, UserId};
 

@@ -47,14 +47,11 @@ impl Coordinator {
             for (node, address, peer) in
                 candidates.into_iter().take(max_pending_count.saturating_sub(pending_count))
             {
-                let mut line_levels =
-                    self.reports.traffic.values().flat_map(|traffic| &traffic.line_levels);
-                let min_delay =
-                    if peer.has_dial_failed && line_levels.any(|(site, _)| *site == peer.site) {
-                        LIMITED_LINE_DELAY
-                    } else {
-                        MIN_DELAY
-                    };
+                let min_delay = if peer.has_dial_failed && peer.is_line_limited {
+                    LIMITED_LINE_DELAY
+                } else {
+                    MIN_DELAY
+                };
                 if peer.backoff.try_attempt(now, node, min_delay..=max_delay.max(min_delay)) {
                     peer.is_dialing = true;
                     self.outbox.transport.push_back(TransportCommand::Connect {

@@ -34,6 +34,9 @@ impl Coordinator {
         }
         let (mut released, mut unused) = (Vec::new(), Vec::new());
         for (&node, peer) in &mut self.peers.by_node {
+            let mut line_levels =
+                self.reports.traffic.values().flat_map(|traffic| &traffic.line_levels);
+            peer.is_line_limited = line_levels.any(|(site, _)| *site == peer.site);
             let is_needed = needed.binary_search(&node).is_ok();
             if std::mem::replace(&mut peer.is_needed, is_needed) != is_needed {
                 released.extend((!is_needed).then_some(node));
@@ -239,7 +242,7 @@ impl Coordinator {
                     - peer.connection.as_ref().map_or(previous_change, |connection| {
                         connection.established_at.max(previous_change)
                     })
-                    > reconnect_threshold;
+                    > peer.extend_threshold(reconnect_threshold);
             if has_healed {
                 if let Some(connection) = &mut peer.connection {
                     connection.is_stale = true;

@@ -27,6 +27,7 @@ use crate::worker::{INGRESS_COUNT, IngressRank, TrunkState};
 const MIN_RECONNECT_THRESHOLD: Duration = Duration::from_secs(1);
 /// The threshold grows with the number of peers, so that congestion causes no handshake storm.
 const RECONNECT_THRESHOLD_PER_PEER: Duration = Duration::from_millis(60);
+const LIMITED_LINE_THRESHOLD: Duration = Duration::from_secs(3);
 /// How long a substitute ingress has to come up before the next one is tried.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -69,16 +70,23 @@ pub(super) struct Peer {
     pub backoff: Backoff,
     pub is_dialing: bool,
     pub has_dial_failed: bool,
+    pub is_line_limited: bool,
 }
 
 impl Peer {
+    /// On a limited line, an outage is more likely congestion, which handshakes would prolong.
+    pub fn extend_threshold(&self, threshold: Duration) -> Duration {
+        threshold.max(LIMITED_LINE_THRESHOLD * self.is_line_limited.into())
+    }
+
     pub fn needs_connection(&self, now: LocalTime, reconnect_threshold: Duration) -> bool {
         self.is_needed
             && self.connection.as_ref().is_none_or(|connection| {
                 let down_since = self.state_since.max(connection.established_at);
                 // With no topology no trunk is installed, so none comes up.
                 let is_down = connection.is_installed && !self.state.is_up;
-                connection.is_stale || (is_down && now - down_since > reconnect_threshold)
+                connection.is_stale
+                    || (is_down && now - down_since > self.extend_threshold(reconnect_threshold))
             })
     }
 

@@ -128,7 +128,14 @@ impl Tunnels {
                         MIN_DELAY
                     }
             });
-            if !is_settling && search.backoff.try_attempt(now, node, MIN_DELAY..=MAX_RETRY_DELAY) {
+            // With a known detour, alerts wait for the tunnel.
+            let is_deferred = peer.connection.is_some()
+                && !state.is_up
+                && now - search.started_at < peer.extend_threshold(Duration::ZERO);
+            if !is_settling
+                && !is_deferred
+                && search.backoff.try_attempt(now, node, MIN_DELAY..=MAX_RETRY_DELAY)
+            {
                 due.push((node, search.attempt_count));
                 search.attempt_count += 1;
             }

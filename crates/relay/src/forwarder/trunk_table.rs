@@ -46,6 +46,8 @@ const FULL_DATAGRAM_FRAME_COUNT: usize = 9;
 const MAX_PENDING_SIGNAL_COUNT: usize = 1024;
 /// One attempt in this many seeks a detour through a relay at one of the trunk's own two sites.
 const NEARBY_DETOUR_PERIOD: usize = 3;
+/// While the peer's probes arrive, one attempt in this many still tries another carrier than theirs.
+const OTHER_CARRIER_PERIOD: usize = 5;
 
 /// A cached frame on its way to other relays.
 #[derive(Clone, Copy)]
@@ -75,7 +77,7 @@ impl OutgoingFrame<'_> {
     ) -> Result<bool, DropReason> {
         let Some(line) = trunk.line.map(|id| lines.use_line(now, id)) else { return Ok(true) };
         if self.is_second_copy {
-            return Ok(line.get_level() == LineLevel::Clear);
+            return Ok(line.get_level() == LineLevel::Clear && trunk.is_up());
         }
         let size = self.frame.get_payload_size() + FRAME_OVERHEAD;
         let is_admitted =
@@ -160,6 +162,15 @@ impl TrunkTable {
     pub fn choose_detour_candidate(&mut self, now: LocalTime, index: usize) -> Option<NodeId> {
         let attempt_index = self.trunks[index].detour_search.start_attempt(now)?;
         let Trunk { remote_site, id, .. } = self.trunks[index];
+        // The relay that delivers the peer's probes probably reaches the peer too.
+        let Trunk { inbound_path, detector, .. } = &self.trunks[index];
+        if let Some(carrier) = inbound_path.via.and_then(|node| self.find_index(node))
+            && detector.is_receiving()
+            && self.trunks[carrier].is_directly_up()
+            && !attempt_index.is_multiple_of(OTHER_CARRIER_PERIOD)
+        {
+            return inbound_path.via;
+        }
         let iter_candidates = |is_at_third_site: bool| {
             self.trunks.iter().map(|(_, trunk)| trunk).filter(move |trunk| {
                 trunk.is_directly_up()
@@ -249,6 +260,7 @@ impl TrunkTable {
         if let [index] = ingresses[..]
             && paths.contains(Paths::FIRST_INGRESS | Paths::SECOND_INGRESS)
             && lines.get_level(self.trunks[index].line) == LineLevel::Clear
+            && self.trunks[index].is_up()
             && self.trunks[index].pending_copies.len() < MAX_PENDING_FRAME_COUNT
         {
             self.trunks[index].pending_copies.push_back(frame.handle);
@@ -368,6 +380,10 @@ impl TrunkTable {
                 self.trunks[*index].is_up()
                     || !(lines.has_headsets(site) || is_line_up && is_limited(*index))
             });
+            // A flooded line takes its trunks down too, and then returns no feedback that limits it.
+            if !is_line_up {
+                selected.truncate(1);
+            }
             return selected;
         }
         // A substitute may be the partner's ingress too, so a relay that needs one sends to both.

@@ -74,6 +74,7 @@ struct Probe {
 }
 
 /// An uninterrupted time with a queue or with loss.
+#[derive(Default)]
 struct Episode {
     started_at: LocalTime,
     /// The first observation of the present trend.
@@ -96,10 +97,11 @@ pub(super) struct CapacityEstimator {
     pub meter: RateMeter,
     observer: LineObserver,
     sampled_at: LocalTime,
+    outage_ended_at: LocalTime,
     episode: Option<Episode>,
     probe: Option<Probe>,
     next_probe_at: LocalTime,
-    /// When shedding last stopped, or a probe found little spare capacity.
+    /// When shedding last stopped, loss was heavy, or a probe found little spare capacity.
     full_at: LocalTime,
     /// The latest queue that only headsets showed, and the latest blind increase.
     queued_at: LocalTime,
@@ -139,17 +141,28 @@ impl CapacityEstimator {
     /// Returns whether `capacity` was reduced because of a queue, which must now drain.
     pub fn record_sample(&mut self, now: LocalTime, sample: Sample, load: Load) -> bool {
         self.sampled_at = now;
+        if let Some(start) = sample.outage_start
+            && self.handle_outage(now, start, load)
+        {
+            return true;
+        }
         let Some(observation) =
             self.observer.record_sample(now, sample, self.level == LineLevel::Clear)
         else {
             return false;
         };
-        let is_lossy = observation.lossy_window_count > u32::from(self.probe.is_none());
+        let is_conclusive = observation.has_heavy_loss && self.level != LineLevel::Clear
+            || self.probe.is_some() && self.was_full(now);
+        let is_lossy = observation.lossy_window_count > u32::from(!is_conclusive);
         let is_queued = observation.queueing_delay > observation.allowance
             || self.episode.is_some() && !observation.is_drained()
             || self.probe.is_some() && observation.recent_delay > observation.allowance * 5 / 4;
         if is_queued && !observation.has_loss_reports {
             (self.queued_at, self.raised_at) = (now, now);
+        }
+        if is_lossy && observation.has_heavy_loss {
+            self.full_at = now;
+            self.observer.revoke_acceptance();
         }
         if !is_queued && !is_lossy {
             self.handle_free_line(now, observation, load);
@@ -160,6 +173,9 @@ impl CapacityEstimator {
             }
             if self.capacity < load.offered * PEAK_LOAD_FACTOR {
                 self.full_at = now;
+                if observation.recent_delay > observation.allowance + SHEDDING_MARGIN {
+                    self.observer.revoke_acceptance();
+                }
             }
             self.next_probe_at = now + COPY_PROBE_INTERVAL;
             self.observer.restart_observation(now);
@@ -169,6 +185,30 @@ impl CapacityEstimator {
             return self.handle_congestion(now, observation, is_lossy);
         }
         false
+    }
+
+    /// A flooded line loses so many reports that it seems to fail again and again, and no observation
+    /// completes. Returns whether `capacity` was reduced.
+    fn handle_outage(&mut self, now: LocalTime, start: LocalTime, load: Load) -> bool {
+        // Each trunk of the line reports the same outage.
+        if start < self.outage_ended_at {
+            return false;
+        }
+        let is_repeated =
+            start - std::mem::replace(&mut self.outage_ended_at, now) < ACCEPTANCE_DELAY;
+        if !is_repeated || self.level == LineLevel::Clear {
+            self.limit_line(now);
+            return false;
+        }
+        (self.level, self.probe) = (LineLevel::Full, None);
+        self.episode.get_or_insert(Episode { started_at: now, ..Episode::default() });
+        self.observer.restart_observation(now);
+        self.capacity = (load.admitted / 2.0).max(MIN_CAPACITY);
+        true
+    }
+
+    fn was_full(&self, now: LocalTime) -> bool {
+        self.level == LineLevel::Full || now - self.full_at < COPY_PROBE_INTERVAL
     }
 
     fn compute_carried_rate(&self, observation: Observation) -> Option<f32> {
@@ -229,16 +269,12 @@ impl CapacityEstimator {
     }
 
     fn handle_congestion(&mut self, now: LocalTime, latest: Observation, is_lossy: bool) -> bool {
-        let episode = self.episode.get_or_insert(Episode {
-            started_at: now,
-            reference: None,
-            reference_rate: 0.0,
-            reduction_count: 0,
-            unconfirmed_count: 0,
-        });
+        let was_full = self.was_full(now);
+        let episode = self.episode.get_or_insert(Episode { started_at: now, ..Episode::default() });
         let is_unrelieved = if latest.has_loss_reports {
             let is_tested = latest.excess_loss.is_some_and(|loss| {
                 latest.lossy_window_count == 0
+                    && (!was_full || episode.reduction_count + episode.unconfirmed_count > 0)
                     || episode.reduction_count >= MIN_REDUCTION_COUNT && loss <= MAX_OWN_LOSS
             });
             is_tested && now - self.observer.started_at.max(episode.started_at) > ACCEPTANCE_DELAY
@@ -254,6 +290,8 @@ impl CapacityEstimator {
             // Accepting both at once would make a full queue invisible.
             if latest.excess_loss.is_some_and(|loss| loss > 0.0) {
                 self.observer.accept_present_loss();
+            } else if latest.has_loss_reports {
+                self.observer.accept_delay(latest.queueing_delay);
             } else {
                 self.rebased_at = now;
             }
@@ -266,8 +304,7 @@ impl CapacityEstimator {
         let growth = latest.queueing_delay.as_secs_f32() - reference.queueing_delay.as_secs_f32();
         // On a line that is known to be full, the first reduction needs no confirmation.
         // A further delay soon after a rebase shows that the rebase hid a standing queue.
-        let is_expected = (self.level == LineLevel::Full
-            || now - self.full_at.max(self.rebased_at) < COPY_PROBE_INTERVAL)
+        let is_expected = (was_full || now - self.rebased_at < COPY_PROBE_INTERVAL)
             && episode.reduction_count + episode.unconfirmed_count == 0;
         let awaits_loss = latest.has_loss_reports && latest.excess_loss.is_none() && !is_expected;
         let is_growing = growth > latest.allowance.as_secs_f32();
@@ -291,9 +328,15 @@ impl CapacityEstimator {
         // A longer route, or more jitter, can look like a short queue. It causes no loss.
         let is_tolerated =
             self.level != LineLevel::Full && latest.queueing_delay <= MAX_TOLERATED_DELAY;
-        let is_confirmed = loss.is_some() && (latest.has_earlier_loss || !is_tolerated)
-            || !latest.has_loss_reports
-            || latest.queueing_delay > Deadline::CrossSite.get_max_transit();
+        // It may have random loss, but its delay does not grow.
+        let may_be_route = !was_full && !is_growing && !latest.has_heavy_loss;
+        // A trunk that started behind a queue sees only a part of it, so there its loss decides.
+        let is_lossy = is_lossy && !may_be_route
+            || was_full && self.level != LineLevel::Full && loss.is_some();
+        let is_confirmed =
+            loss.is_some() && !may_be_route && (latest.has_earlier_loss || !is_tolerated)
+                || !latest.has_loss_reports
+                || latest.queueing_delay > Deadline::CrossSite.get_max_transit();
         let is_suspected = (self.level == LineLevel::Full
             || is_growing && now - episode.started_at > YIELD_DELAY && !is_tolerated
             || is_expected)

@@ -18,6 +18,10 @@ const MIN_LOSS_WINDOW_DURATION: Duration = Duration::from_millis(120);
 /// Loss above the line's own that confirms a full queue, and that shows one too short to delay.
 const CONFIRMING_LOSS: f32 = 0.01;
 const SUFFICIENT_LOSS: f32 = 0.08;
+/// The random loss that any route may have.
+const MAX_RANDOM_LOSS: f32 = 0.05;
+/// At any rate, jitter may leave this many datagrams of a batch in flight when a later one is reported.
+const MIN_REORDERED_COUNT: u32 = 2;
 /// A higher loss is never taken as the line's own.
 pub(super) const MAX_OWN_LOSS: f32 = 0.25;
 
@@ -36,6 +40,8 @@ pub(super) struct Observation {
     pub has_earlier_loss: bool,
     /// The consecutive windows whose loss alone shows congestion.
     pub lossy_window_count: u32,
+    /// The loss since the observation started exceeds `MAX_RANDOM_LOSS` by more than chance.
+    pub has_heavy_loss: bool,
     pub has_loss_reports: bool,
 }
 
@@ -51,9 +57,14 @@ pub(super) struct LineObserver {
     jitter: JitterEstimator,
     /// Samples of earlier datagrams are ignored.
     pub started_at: LocalTime,
+    accepted_delay: Duration,
     sample_count: u32,
     sampled_at: LocalTime,
     loss_window: (LocalTime, DeliveryCounts),
+    /// Of all complete windows since `started_at`, so that reordering cancels out.
+    total_counts: DeliveryCounts,
+    /// The missing datagrams that jitter explains, at the latest window's rate.
+    reordered_count: u32,
     window_loss: Option<DatagramCounts>,
     has_earlier_loss: bool,
     lossy_window_count: u32,
@@ -64,6 +75,7 @@ impl LineObserver {
     /// Disregards what the datagrams before `now` have met.
     pub fn restart_observation(&mut self, now: LocalTime) {
         (self.started_at, self.sample_count) = (now, 0);
+        self.total_counts = DeliveryCounts::default();
         (self.window_loss, self.has_earlier_loss, self.lossy_window_count) = (None, false, 0);
     }
 
@@ -79,13 +91,26 @@ impl LineObserver {
         }
     }
 
+    /// Takes `delay` as a longer route, until `revoke_acceptance`.
+    pub fn accept_delay(&mut self, delay: Duration) {
+        self.accepted_delay += delay;
+    }
+
+    pub fn revoke_acceptance(&mut self) {
+        if !std::mem::take(&mut self.accepted_delay).is_zero() {
+            self.estimator.outbound_loss = LossEstimator::default();
+        }
+    }
+
     /// Returns `None` until there are enough samples.
     pub fn record_sample(
         &mut self,
         now: LocalTime,
-        sample: Sample,
+        mut sample: Sample,
         is_clear: bool,
     ) -> Option<Observation> {
+        self.accepted_delay = self.accepted_delay.min(sample.excess_delay);
+        sample.excess_delay -= self.accepted_delay;
         let [previous, _] = self.jitter.record_delay(sample.excess_delay);
         if sample.sent_at < self.started_at {
             return None;
@@ -103,7 +128,7 @@ impl LineObserver {
         let allowance = allowance.min(max_allowance);
         if let Some(counts) = sample.counts {
             self.loss_reported_at = now;
-            self.record_counts(now, counts, is_clear && queueing_delay <= allowance);
+            self.record_counts(now, counts, allowance, is_clear && queueing_delay <= allowance);
         }
         (self.sample_count >= MIN_SAMPLE_COUNT).then(|| Observation {
             sent_at: sample.sent_at,
@@ -113,31 +138,48 @@ impl LineObserver {
             excess_loss: self.window_loss.map(|loss| self.compute_excess(loss, CONFIRMING_LOSS)),
             has_earlier_loss: self.has_earlier_loss,
             lossy_window_count: self.lossy_window_count,
+            has_heavy_loss: self.has_heavy_loss(),
             has_loss_reports: sample.counts.is_some()
                 || now - self.loss_reported_at < MIN_LOSS_WINDOW_DURATION,
         })
     }
 
-    /// Returns 0 unless the loss in `window` exceeds the line's own by `margin`, and by more than chance.
+    fn has_heavy_loss(&self) -> bool {
+        let DeliveryCounts { sent, received } = self.total_counts;
+        let total = DatagramCounts { lost: sent.saturating_sub(received), expected: sent };
+        let own_loss = self.get_own_loss().max(MAX_RANDOM_LOSS);
+        self.window_loss.is_some_and(|latest| {
+            [latest, total].into_iter().any(|loss| {
+                let loss =
+                    DatagramCounts { lost: loss.lost.saturating_sub(self.reordered_count), ..loss };
+                compute_excess(loss, own_loss, CONFIRMING_LOSS) > 0.0
+            })
+        })
+    }
+
+    fn get_own_loss(&self) -> f32 {
+        self.estimator.outbound_loss.get_ratio().min(MAX_OWN_LOSS)
+    }
+
     fn compute_excess(&self, window: DatagramCounts, margin: f32) -> f32 {
-        let own_loss = self.estimator.outbound_loss.get_ratio().min(MAX_OWN_LOSS);
-        let count = window.expected as f32;
-        // One missing datagram may only be reordered.
-        let tolerance = (1.0 + 2.5 * (own_loss * count).sqrt()) / count;
-        let excess = window.lost as f32 / count - own_loss;
-        if excess > tolerance + margin { excess } else { 0.0 }
+        compute_excess(window, self.get_own_loss(), margin)
     }
 
     /// The line's own loss rises only while it `is_unloaded`.
-    fn record_counts(&mut self, now: LocalTime, counts: DeliveryCounts, is_unloaded: bool) {
+    fn record_counts(
+        &mut self,
+        now: LocalTime,
+        counts: DeliveryCounts,
+        allowance: Duration,
+        is_unloaded: bool,
+    ) {
         // The first reports also cover datagrams from before `started_at`.
         if self.sample_count < MIN_SAMPLE_COUNT {
             self.loss_window = (now, DeliveryCounts::default());
             return;
         }
         let (started_at, window) = &mut self.loss_window;
-        window.sent = window.sent.saturating_add(counts.sent);
-        window.received = window.received.saturating_add(counts.received);
+        window.add_counts(counts);
         // A lossy line needs more datagrams to show an increase.
         let min_count = MIN_LOSS_WINDOW_COUNT
             + (self.estimator.outbound_loss.get_ratio().min(MAX_OWN_LOSS) * 200.0) as u32;
@@ -146,6 +188,10 @@ impl LineObserver {
                 lost: window.sent.saturating_sub(window.received),
                 expected: window.sent,
             };
+            let reordered_count =
+                window.sent as f32 * allowance.div_duration_f32(now - *started_at);
+            self.reordered_count = (reordered_count as u32).max(MIN_REORDERED_COUNT);
+            self.total_counts.add_counts(*window);
             self.loss_window = (now, DeliveryCounts::default());
             let is_lossy = self.compute_excess(loss, SUFFICIENT_LOSS) > 0.0;
             self.lossy_window_count = if is_lossy { self.lossy_window_count + 1 } else { 0 };
@@ -160,4 +206,13 @@ impl LineObserver {
             }
         }
     }
+}
+
+/// Returns 0 unless the loss in `window` exceeds `own_loss` by `margin`, and by more than chance.
+fn compute_excess(window: DatagramCounts, own_loss: f32, margin: f32) -> f32 {
+    let count = window.expected as f32;
+    // One missing datagram may only be reordered.
+    let tolerance = (1.0 + 2.5 * (own_loss * count).sqrt()) / count;
+    let excess = window.lost as f32 / count - own_loss;
+    if excess > tolerance + margin { excess } else { 0.0 }
 }

@@ -12,6 +12,9 @@ const FEEDBACK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_UNREPORTED_COUNT: usize = 2048;
 /// The datagrams that are missing after a longer pause in the reports were lost to an outage.
 const MAX_REPORT_INTERVAL: Duration = Duration::from_millis(350);
+/// Reordering explains fewer missing datagrams, or a shorter pause in the reports.
+const MIN_OUTAGE_COUNT: u32 = 16;
+const MIN_OUTAGE_DURATION: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub(in crate::forwarder) struct Sample {
@@ -20,6 +23,8 @@ pub(in crate::forwarder) struct Sample {
     pub excess_delay: Duration,
     /// `None` for a headset, which reports no loss.
     pub counts: Option<DeliveryCounts>,
+    /// The time of the previous report, if three quarters of the datagrams since then were lost.
+    pub outage_start: Option<LocalTime>,
 }
 
 /// The datagrams since the previous sample. A reordered one is received in a later sample.
@@ -27,6 +32,13 @@ pub(in crate::forwarder) struct Sample {
 pub(in crate::forwarder) struct DeliveryCounts {
     pub sent: u32,
     pub received: u32,
+}
+
+impl DeliveryCounts {
+    pub fn add_counts(&mut self, other: Self) {
+        self.sent = self.sent.saturating_add(other.sent);
+        self.received = self.received.saturating_add(other.received);
+    }
 }
 
 /// The least transit time of one path. It includes the clock offset, and so ages at the drift's rate.
@@ -55,7 +67,7 @@ impl BaseTransit {
     pub fn convert_echo(&mut self, echo: ClockEcho, valid_from: LocalTime) -> Sample {
         let sent_at = LocalTime::from_micros(echo.sent_at_micros);
         let excess_delay = self.compute_excess(sent_at, echo.received_at_micros as u32, valid_from);
-        Sample { sent_at, excess_delay, counts: None }
+        Sample { sent_at, excess_delay, counts: None, outage_start: None }
     }
 }
 
@@ -129,13 +141,17 @@ impl FeedbackExchange {
             sent: std::mem::take(&mut self.overflow_count).saturating_add(reported_count as u32),
             received: feedback.received_count.wrapping_sub(previous_count).into(),
         };
-        if now - std::mem::replace(&mut self.reported_at, now) > MAX_REPORT_INTERVAL {
+        let previous_at = std::mem::replace(&mut self.reported_at, now);
+        let is_mostly_lost = counts.sent >= MIN_OUTAGE_COUNT.max(counts.received * 4);
+        let outage_start =
+            (is_mostly_lost && now - previous_at >= MIN_OUTAGE_DURATION).then_some(previous_at);
+        if now - previous_at > MAX_REPORT_INTERVAL {
             counts = DeliveryCounts::default();
         }
         let base_transit =
             self.detour.as_mut().map_or(&mut self.base_transit, |(_, transit)| transit);
         let excess_delay =
             base_transit.compute_excess(sent_at, feedback.received_at_micros, valid_from);
-        Sample { sent_at, excess_delay, counts: Some(counts) }
+        Sample { sent_at, excess_delay, counts: Some(counts), outage_start }
     }
 }

@@ -28,7 +28,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(1500);
 /// While relays are tried one at a time, one turn in this many also tries another site.
 const REMOTE_TURN_PERIOD: usize = 3;
 /// After this long with no datagram from any relay, another site is tried. A supervised headset
-/// waits half as long, and so dials before the others.
+/// waits half as long, and so dials before the others. So does one whose probe was answered.
 const SITE_SILENCE: Duration = Duration::from_millis(450);
 /// A starting headset probes relays after this long with no connection.
 const INITIAL_SEARCH_DELAY: Duration = Duration::from_millis(250);
@@ -305,7 +305,8 @@ impl Connections {
             |session: &RelaySession| session.path.get_unanswered_duration(now) >= SITE_SILENCE / 3;
         self.get_primary().is_some()
             && now - self.link.datagram_at
-                >= SITE_SILENCE / (1 + u32::from(self.link.is_supervised))
+                >= SITE_SILENCE
+                    / (1 + u32::from(self.link.is_supervised || self.search.has_timely_reply()))
             && self.sessions.iter().all(is_unanswered)
     }
 

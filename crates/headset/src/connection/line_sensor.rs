@@ -23,7 +23,7 @@ const BASELINE_INTERVALS: [Duration; 2] = [Duration::from_secs(120), Duration::f
 /// Each unanswered measurement doubles the second interval, this often.
 const MAX_BASELINE_DOUBLING_COUNT: u32 = 8;
 /// The first round starts in this range of time after the site's last datagram.
-const FIRST_ROUND_DELAY: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(500);
+const FIRST_ROUND_DELAY: Range<Duration> = Duration::from_millis(300)..Duration::from_millis(400);
 /// Safety-critical crews, which do not probe, lead by at least this.
 const MIN_FIRST_ROUND_DELAY: Duration = Duration::from_millis(50);
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);

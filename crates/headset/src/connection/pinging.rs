@@ -250,7 +250,7 @@ impl Connections {
     fn get_max_speech_silence(&self) -> Duration {
         match (self.link.controller.line, self.get_plan().level) {
             (LineUse::Full, _) => self.ping_interval,
-            (_, CongestionLevel::Clear) => MAX_SPEECH_SILENCE,
+            (_, CongestionLevel::Clear | CongestionLevel::Contended) => MAX_SPEECH_SILENCE,
             _ => MAX_SPEECH_SILENCE * 3 / 2,
         }
     }

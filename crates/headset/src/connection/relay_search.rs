@@ -160,6 +160,10 @@ impl RelaySearch {
         self.has_timed_out || has_recent_reply && self.timely_reply_count == 0
     }
 
+    pub fn has_timely_reply(&self) -> bool {
+        self.timely_reply_count > 0
+    }
+
     /// Returns whether replies show that no queue explains the silence of the sessions.
     pub fn is_link_clear(&self, now: LocalTime) -> bool {
         self.timely_reply_count >= MIN_TIMELY_REPLY_COUNT

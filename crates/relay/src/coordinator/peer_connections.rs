@@ -11,7 +11,7 @@ use quayvox_protocol::trunk::{Hello, TrunkMessage};
 use quayvox_routing::{NodeId, Role, compute_rendezvous_score};
 
 use super::backoff::Backoff;
-use super::peers::{Peer, PeerConnection, Scope};
+use super::peers::{MAX_CONGESTION_OUTAGE, Peer, PeerConnection, Scope};
 use super::timers::Timer;
 use super::{Coordinator, Handshake};
 use crate::worker::{Instruction, TRUNK_WORKER, TrunkId, TrunkSetup, TrunkState};
@@ -242,7 +242,8 @@ impl Coordinator {
                     - peer.connection.as_ref().map_or(previous_change, |connection| {
                         connection.established_at.max(previous_change)
                     })
-                    > peer.extend_threshold(reconnect_threshold);
+                    > reconnect_threshold
+                        .max(MAX_CONGESTION_OUTAGE * (peer.scope == Some(Scope::Remote)).into());
             if has_healed {
                 if let Some(connection) = &mut peer.connection {
                     connection.is_stale = true;

@@ -27,7 +27,8 @@ use crate::worker::{INGRESS_COUNT, IngressRank, TrunkState};
 const MIN_RECONNECT_THRESHOLD: Duration = Duration::from_secs(1);
 /// The threshold grows with the number of peers, so that congestion causes no handshake storm.
 const RECONNECT_THRESHOLD_PER_PEER: Duration = Duration::from_millis(60);
-const LIMITED_LINE_THRESHOLD: Duration = Duration::from_secs(3);
+/// Congestion of a line may keep its trunks down this long.
+pub(super) const MAX_CONGESTION_OUTAGE: Duration = Duration::from_secs(3);
 /// How long a substitute ingress has to come up before the next one is tried.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -76,7 +77,7 @@ pub(super) struct Peer {
 impl Peer {
     /// On a limited line, an outage is more likely congestion, which handshakes would prolong.
     pub fn extend_threshold(&self, threshold: Duration) -> Duration {
-        threshold.max(LIMITED_LINE_THRESHOLD * self.is_line_limited.into())
+        threshold.max(MAX_CONGESTION_OUTAGE * self.is_line_limited.into())
     }
 
     pub fn needs_connection(&self, now: LocalTime, reconnect_threshold: Duration) -> bool {

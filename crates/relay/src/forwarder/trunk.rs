@@ -128,6 +128,10 @@ impl Trunk {
         }
     }
 
+    pub fn is_synchronized(&self) -> bool {
+        self.link.clock.is_synchronized()
+    }
+
     pub fn is_up(&self) -> bool {
         self.detector.is_receiving() && self.heartbeat.is_receiving
     }

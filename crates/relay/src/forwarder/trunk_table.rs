@@ -76,7 +76,10 @@ impl OutgoingFrame<'_> {
         lines: &mut Lines,
     ) -> Result<bool, DropReason> {
         let Some(line) = trunk.line.map(|id| lines.use_line(now, id)) else { return Ok(true) };
-        if self.is_second_copy {
+        // The peer cannot date a frame before the first round trip, which frames would only delay.
+        if !trunk.is_synchronized() {
+            return Ok(false);
+        } else if self.is_second_copy {
             return Ok(line.get_level() == LineLevel::Clear && trunk.is_up());
         }
         let size = self.frame.get_payload_size() + FRAME_OVERHEAD;

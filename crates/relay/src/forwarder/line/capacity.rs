@@ -160,7 +160,7 @@ impl CapacityEstimator {
         if is_queued && !observation.has_loss_reports {
             (self.queued_at, self.raised_at) = (now, now);
         }
-        if is_lossy && observation.has_heavy_loss {
+        if is_lossy && observation.has_heavy_loss || is_long_queue(observation) {
             self.full_at = now;
             self.observer.revoke_acceptance();
         }
@@ -340,7 +340,7 @@ impl CapacityEstimator {
         let is_suspected = (self.level == LineLevel::Full
             || is_growing && now - episode.started_at > YIELD_DELAY && !is_tolerated
             || is_expected)
-            && episode.unconfirmed_count < MAX_UNCONFIRMED_COUNT
+            && episode.unconfirmed_count < MAX_UNCONFIRMED_COUNT * (1 + 2 * u32::from(is_long_queue(latest)))
             // A longer route does not keep growing.
             || self.level == LineLevel::Full && is_growing;
         let is_long = latest.queueing_delay
@@ -378,6 +378,11 @@ impl CapacityEstimator {
         self.observer.restart_observation(now);
         true
     }
+}
+
+/// A full queue may drop only other senders' datagrams.
+fn is_long_queue(observation: Observation) -> bool {
+    observation.has_grown && observation.queueing_delay > MAX_TOLERATED_DELAY
 }
 
 /// Returns this sender's capacity, if a probe has reached `carried_rate`.

@@ -22,6 +22,8 @@ const SUFFICIENT_LOSS: f32 = 0.08;
 const MAX_RANDOM_LOSS: f32 = 0.05;
 /// At any rate, jitter may leave this many datagrams of a batch in flight when a later one is reported.
 const MIN_REORDERED_COUNT: u32 = 2;
+const MIN_RISE: Duration = Duration::from_millis(15);
+const MIN_RISE_COUNT: u32 = 3;
 /// A higher loss is never taken as the line's own.
 pub(super) const MAX_OWN_LOSS: f32 = 0.25;
 
@@ -42,6 +44,8 @@ pub(super) struct Observation {
     pub lossy_window_count: u32,
     /// The loss since the observation started exceeds `MAX_RANDOM_LOSS` by more than chance.
     pub has_heavy_loss: bool,
+    /// The delay rose gradually, as a queue's does and a new route's does not.
+    pub has_grown: bool,
     pub has_loss_reports: bool,
 }
 
@@ -58,6 +62,9 @@ pub(super) struct LineObserver {
     /// Samples of earlier datagrams are ignored.
     pub started_at: LocalTime,
     accepted_delay: Duration,
+    /// The steps in which the delay has risen since the queue was empty, and its value at the last.
+    rise_count: u32,
+    risen_delay: Duration,
     sample_count: u32,
     sampled_at: LocalTime,
     loss_window: (LocalTime, DeliveryCounts),
@@ -112,6 +119,7 @@ impl LineObserver {
         self.accepted_delay = self.accepted_delay.min(sample.excess_delay);
         sample.excess_delay -= self.accepted_delay;
         let [previous, _] = self.jitter.record_delay(sample.excess_delay);
+        self.record_rise(sample.excess_delay.min(previous));
         if sample.sent_at < self.started_at {
             return None;
         }
@@ -138,10 +146,20 @@ impl LineObserver {
             excess_loss: self.window_loss.map(|loss| self.compute_excess(loss, CONFIRMING_LOSS)),
             has_earlier_loss: self.has_earlier_loss,
             lossy_window_count: self.lossy_window_count,
+            has_grown: self.rise_count >= MIN_RISE_COUNT && sample.counts.is_some(),
             has_heavy_loss: self.has_heavy_loss(),
             has_loss_reports: sample.counts.is_some()
                 || now - self.loss_reported_at < MIN_LOSS_WINDOW_DURATION,
         })
+    }
+
+    fn record_rise(&mut self, delay: Duration) {
+        let min_step = self.jitter.get_allowance().max(MIN_RISE);
+        if delay < min_step / 2 {
+            (self.risen_delay, self.rise_count) = (delay, 0);
+        } else if delay > self.risen_delay + min_step {
+            (self.risen_delay, self.rise_count) = (delay, self.rise_count + 1);
+        }
     }
 
     fn has_heavy_loss(&self) -> bool {

@@ -9,6 +9,6 @@
   supervised only while it has selected the channel.
 - **Failed attempts:** Omitting it from the reports alone was rejected: no member would echo its records, so it would report the whole crew
   as lost.
-- **Cost:** A talker is not warned when a listening browser stops hearing. The board does not know a browser's selection, so one with a
-  speak right still counts there.
+- **Cost:** A talker is not warned when a listening browser stops hearing. For a browser with a speak right, see
+  [former-talk-channel-stays-at-risk](former-talk-channel-stays-at-risk.md).
 - **Tests:** `crates/console/tests/test_monitoring.py`.

@@ -83,3 +83,19 @@ def test_a_listening_browser_with_no_microphone_or_with_voice_off_is_no_risk(
     voice.click_button("Turn voice off")
     expect(card).to_contain_text("2 of 3 online")
     expect(card).to_have_class("card")
+
+
+@pytest.mark.parametrize("is_selected", [True, False])
+def test_an_offline_browser_is_a_risk_only_on_its_talk_channel(console, voice, crew, is_selected):
+    voice.select_channel(crew.channel)
+    voice.listen_to(crew.other_channel)
+    voice.select_channel(crew.other_channel)
+    if is_selected:
+        voice.select_channel(crew.channel)
+    time.sleep(OBSERVATION_DURATION_S)
+    voice.click_button("Turn voice off")
+    console.page.reload()
+    console.search_board(crew.suffix)
+    card = console.find_region(crew.channel)
+    expect(card).to_contain_text("2 of 3 online")
+    (expect(card).not_to_have_class if is_selected else expect(card).to_have_class)("card")

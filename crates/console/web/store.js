@@ -25,6 +25,8 @@ export const store = {
   presence: /** @type {Map<number, Presence>} */ (new Map()),
   /** By user: when they went offline, or this page saw them lose a device or get a poor link. */
   faultTimes: /** @type {Map<number, number>} */ (new Map()),
+  /** By browser user: the last known talk channel. */
+  browserChannels: /** @type {Map<number, number>} */ (new Map()),
   alerts: /** @type {import("./alerts.js").Alert[]} */ ([]),
   schedules: /** @type {import("./schedules.js").Schedule[]} */ ([]),
   status: /** @type {import("./pages/cluster.js").ClusterStatus | null} */ (null),
@@ -167,6 +169,7 @@ export function applyMessage(message) {
     store.users.set(id, user);
     listChannels(user).forEach((channel) => channel.members.add(user));
   }
+  if (isFirst || message.browser_channels) store.browserChannels = new Map(message.browser_channels);
   for (const id of message.removed_users ?? []) removeUser(id);
   for (const id of message.removed_channels ?? []) store.channels.delete(id);
   for (const id of message.offline_users ?? []) {
@@ -187,7 +190,7 @@ export function applyMessage(message) {
     store.sortedChannels = [...store.channels.values()].sort(compareNames);
   if (isNewLineage) publishUpdate("lineage");
   if (hasRouteChange) publishUpdate("routes");
-  if (message.presence || message.offline_users) publishUpdate("presence");
+  if (message.presence || message.offline_users || message.browser_channels) publishUpdate("presence");
   if (isFirst || message.alerts) publishUpdate("alerts");
   if (isFirst || message.status) publishUpdate("status");
 }

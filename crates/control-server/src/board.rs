@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::Stream;
 use quayvox_api::types::{Alert, BoardMessage, ChannelRow, PresenceRow, UserRow, UserRowDetails};
-use quayvox_routing::{Channel, Snapshot, User, UserId, UserKind};
+use quayvox_routing::{Channel, ChannelId, Snapshot, User, UserId, UserKind};
 use tokio::sync::broadcast;
 use tokio::task::block_in_place;
 
@@ -48,6 +48,7 @@ struct Frame {
 struct Contents {
     snapshot: Snapshot,
     presence: Vec<PresenceRow>,
+    browser_channels: Vec<(UserId, ChannelId)>,
     /// `None` before the first frame.
     alerts: Option<Vec<Alert>>,
 }
@@ -55,7 +56,11 @@ struct Contents {
 impl Contents {
     fn from_state(state: &NodeState) -> Self {
         let (presence, alerts) = (state.soft.collect_presence(), Some(state.list_alerts()));
-        Self { snapshot: state.snapshot.clone(), presence, alerts }
+        let browser_channels =
+            Vec::from_iter(state.snapshot.iter_browser_users().filter_map(|user| {
+                Some((user.id, state.soft.sightings.find_sighting(user.id)?.selected_channel?))
+            }));
+        Self { snapshot: state.snapshot.clone(), presence, browser_channels, alerts }
     }
 
     fn build_message(&self, previous: &Self) -> BoardMessage {
@@ -66,6 +71,8 @@ impl Contents {
             version: snapshot.revision.version,
             sites: affected.topology.then(|| sites.collect()),
             alerts: self.alerts.clone().filter(|_| self.alerts != previous.alerts),
+            browser_channels: (self.browser_channels != previous.browser_channels)
+                .then(|| self.browser_channels.clone()),
             ..BoardMessage::default()
         };
         for id in affected.channels.into_iter().filter(|id| !id.is_call()) {

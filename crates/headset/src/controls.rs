@@ -87,6 +87,7 @@ impl Headset {
         self.wearer.ok_or(TalkError::SignedOut)?;
         let (transmitter, mut context) = self.borrow_transmitter();
         transmitter.select_channel(channel, &view, &mut context)?;
+        self.report_selection(&view);
         if self.transmitter.get_diversion().is_some() {
             self.end_conversations(self.listener.input_at);
         }

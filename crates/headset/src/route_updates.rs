@@ -135,6 +135,7 @@ impl Headset {
         }
         self.update_call(now, &routes);
         self.report_lock(view);
+        self.report_selection(view);
         self.send_requests(now);
     }
 
@@ -148,6 +149,15 @@ impl Headset {
         let is_locked = self.wearer.is_none() && self.lock.has_current_holder(view);
         self.lock.was_locked_since_pong |= self.wearer.is_none();
         let edit = |details: &mut DeviceDetails| details.is_locked = is_locked;
+        if let Some(message) = self.device_reports.edit_details(edit) {
+            self.connections.broadcast_message(message, &mut self.outputs);
+        }
+    }
+
+    pub(crate) fn report_selection(&mut self, view: &View) {
+        let channel = (view.user.kind == UserKind::Browser)
+            .then(|| self.find_selected_channel().map_or(0, |id| id.0));
+        let edit = |details: &mut DeviceDetails| details.selected_channel = channel;
         if let Some(message) = self.device_reports.edit_details(edit) {
             self.connections.broadcast_message(message, &mut self.outputs);
         }

@@ -88,6 +88,10 @@ pub struct BoardMessage {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<u64>>)]
     pub offline_durations: Vec<(UserId, u64)>,
+    /// All browser users' last known talk channels: `[user, channel]`, where channel 0 is none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Vec<u32>>>)]
+    pub browser_channels: Option<Vec<(UserId, ChannelId)>>,
     /// All current alerts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alerts: Option<Vec<Alert>>,

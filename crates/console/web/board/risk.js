@@ -20,9 +20,10 @@ export const describeRisk = ({ id }) => {
  */
 export function listMembersAtRisk({ id: channelId, safetyCritical, members }) {
   // A browser that only listens is not part of the crew.
-  const users = (safetyCritical ? [...members] : []).filter(
-    (user) => !(user.isBrowser && (user.muted || user.listenOnly.includes(channelId))),
-  );
+  const users = (safetyCritical ? [...members] : []).filter(({ id, isBrowser, muted, listenOnly }) => {
+    const talksElsewhere = (store.browserChannels.get(id) ?? channelId) !== channelId;
+    return !(isBrowser && (muted || talksElsewhere || listenOnly.includes(channelId)));
+  });
   const isInUse = users.some(
     ({ id }) => store.presence.has(id) || Date.now() - (store.faultTimes.get(id) ?? 0) < IN_USE_DURATION_MS,
   );

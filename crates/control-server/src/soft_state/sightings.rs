@@ -1,5 +1,5 @@
-//! The last report of each pooled device. It is kept in a file, so that a lost device can be traced
-//! after a restart. The data is expendable, so nothing is synced.
+//! The last report of each pooled device and browser. It is kept in a file, so that a lost device can be
+//! traced after a restart. The data is expendable, so nothing is synced.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::{fs, io};
 use imbl::OrdMap;
 use jiff::Timestamp;
 use quayvox_protocol::distribution::SessionReport;
-use quayvox_routing::{SiteId, Snapshot, UserId, UserKind};
+use quayvox_routing::{ChannelId, SiteId, Snapshot, UserId, UserKind};
 use serde::{Deserialize, Serialize};
 
 /// Holds the format's version.
@@ -22,6 +22,9 @@ pub struct Sighting {
     pub site: SiteId,
     pub battery_percent: Option<u32>,
     pub software_version: Option<Arc<str>>,
+    /// See `DeviceDetails::selected_channel`.
+    #[serde(default)]
+    pub selected_channel: Option<ChannelId>,
 }
 
 /// By the user of the certificate. It also holds personal headsets, because a report can precede
@@ -47,6 +50,8 @@ impl Sightings {
         (sighting.time, sighting.site) = (time, SiteId(report.site));
         if let Some(details) = report.device_details {
             sighting.battery_percent = details.battery_percent.filter(|percent| *percent <= 100);
+            sighting.selected_channel =
+                details.selected_channel.map(ChannelId).or(sighting.selected_channel);
             sighting.software_version = Some(details.software_version.to_string().into());
         }
     }
@@ -66,10 +71,13 @@ pub(crate) async fn save_periodically(server: Arc<crate::Server>) {
         tokio::time::sleep(SAVE_INTERVAL).await;
         let state = server.control.get_state();
         let save_changes = || {
-            let entries =
-                Vec::from_iter(state.snapshot.iter_users(UserKind::Device).filter_map(|device| {
-                    Some((device.id, state.soft.sightings.find_sighting(device.id)?.clone()))
-                }));
+            let devices = state
+                .snapshot
+                .iter_users(UserKind::Device)
+                .chain(state.snapshot.iter_browser_users());
+            let entries = Vec::from_iter(devices.filter_map(|device| {
+                Some((device.id, state.soft.sightings.find_sighting(device.id)?.clone()))
+            }));
             // A recovering node has no routes yet.
             if entries != saved && !entries.is_empty() {
                 saved = entries;

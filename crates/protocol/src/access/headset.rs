@@ -137,6 +137,9 @@ pub struct DeviceDetails {
     /// Replaces `Attach::site`, once the headset has found that it is at another site.
     #[prost(uint32, optional, tag = "4")]
     pub site: Option<u32>,
+    /// The one channel on which a browser is supervised, or 0 for none. Other headsets omit it.
+    #[prost(uint32, optional, tag = "9")]
+    pub selected_channel: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]

@@ -282,3 +282,23 @@ fn an_acknowledgement_directly_after_a_fall_cancels_its_warning() {
     testbed.advance_millis(16_000);
     assert_eq!(testbed.get_alarms(TALKER), []);
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_sign_out_that_has_no_reply_for_a_minute_does_not_override_a_later_badge() {
+    let mut testbed = Testbed::start(1);
+    let index = add_held_device(&mut testbed);
+    testbed.clients[index].engine.sign_out(testbed.now).unwrap();
+    testbed.advance_until_commit();
+    testbed.set_link_state(index, LinkState::Down);
+    testbed.clients[index].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+    assert!(!testbed.clients[index].engine.is_signed_out());
+    testbed.advance_millis(60_000);
+    testbed.set_link_state(index, LinkState::Up);
+    testbed.advance_millis(20_000);
+    assert!(testbed.clients[index].engine.is_ready());
+    assert!(
+        !testbed.clients[index].engine.is_signed_out(),
+        "known issue: the holder is signed out"
+    );
+}

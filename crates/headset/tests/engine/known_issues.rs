@@ -104,20 +104,3 @@ fn a_pooled_device_with_an_unwritable_state_file_keeps_its_routes_without_a_majo
     testbed.advance_millis(5000);
     assert!(testbed.find_listeners(TALKER) == [device], "known issue: the device stays locked");
 }
-
-#[test]
-#[should_panic(expected = "known issue:")]
-fn two_headsets_of_one_user_whose_ids_share_their_low_8_bits_are_both_heard() {
-    let mut testbed = Testbed::start(2);
-    testbed.apply_change([AddHeadset { user: "user-0".into(), headset: 0x101 }.into()]);
-    testbed.clients.push(testbed.create_client(TALKER, HeadsetId(0x101), SiteId(0)));
-    testbed.advance_millis(2000);
-    assert!(testbed.find_listeners(2).contains(&LISTENER));
-    testbed.press_talk(TALKER);
-    testbed.press_talk(2);
-    testbed.advance_millis(1000);
-    testbed.clear_events();
-    testbed.advance_millis(1000);
-    let played_count = testbed.clients[LISTENER].iter_played().count();
-    assert!(played_count >= 98, "known issue: {played_count} of 100 frames play");
-}

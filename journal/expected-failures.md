@@ -26,4 +26,4 @@ sweep's worst point was 6.7 below repair off. Hidden talkers on MCS 0 to 1 lose 
 | A pooled device has lost its state, with no majority | Nothing on it says whether its holder had signed out, and sign-ins need a majority |
 | A crash before a selection is stored | The restarted headset has the same state as one whose user never selected. Withholding speech until the write ends would not stop the old channel from returning |
 | 5% loss as 40 ms outages, on site with one link | The network has 28 ms of the 60, so a frame sent early in an outage cannot be on time. Between sites there is room, and that case has a test |
-| An unplugged analogue jack with no detection | The device reports nothing. A muted mixer could be detected |
+| An unplugged analogue jack with no detection | The device reports nothing |

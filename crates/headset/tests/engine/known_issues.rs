@@ -1,8 +1,7 @@
 //! Open bugs. Each test asserts the correct behaviour, and is expected to fail at that assertion.
 
 use quayvox_headset::{CallState, Cue, StoredState, TalkMode};
-use quayvox_routing::operation::AddHeadset;
-use quayvox_routing::{HeadsetId, Operation, SiteId, UserId};
+use quayvox_routing::{Operation, UserId};
 
 use crate::testbed::*;
 

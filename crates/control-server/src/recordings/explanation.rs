@@ -92,7 +92,7 @@ impl PairEvidence {
     pub fn explain_receipts(&self, utc_offset: Offset) -> Vec<String> {
         let narrator = Narrator::new(
             &self.answers.evidence,
-            [(&*self.snapshot.topology, self.window.interval.start..i64::MAX)],
+            self.window.topologies.iter().map(|(topology, held)| (&**topology, held.clone())),
             &self.window.interval,
             utc_offset,
         );

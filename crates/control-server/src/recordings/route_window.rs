@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::Timestamp;
 use quayvox_evidence::{Interval, collect_heard_users, iter_applied_revisions};
 use quayvox_protocol::recording::{Coverage, Query};
-use quayvox_routing::{Channel, ChannelId, NodeId, Revision, Snapshot, UserId};
+use quayvox_routing::{Channel, ChannelId, NodeId, Revision, Snapshot, Topology, UserId};
 
 use super::route_history::{MAX_APPLY_DELAY_MS, Transition, find_dated_revision, iter_transitions};
 use crate::analysis::explanation::explain_route;
@@ -24,6 +24,8 @@ pub struct RouteWindow {
     pub changes: Vec<(Transition, [Vec<String>; 2])>,
     /// The channels that the listener heard, from each time on.
     hearing: Vec<(i64, Vec<ChannelId>)>,
+    /// Each topology with the interval in which it held. The last interval has no end.
+    pub topologies: Vec<(std::sync::Arc<Topology>, Interval)>,
 }
 
 impl RouteWindow {
@@ -41,13 +43,27 @@ impl RouteWindow {
         let mut snapshot =
             state.snapshot_cache.rebuild_snapshot(state, first).unwrap_or(snapshot.clone());
         let (channels, heard_channels, changes, hearing) = Default::default();
-        let mut window =
-            Self { interval: interval.clone(), channels, heard_channels, changes, hearing };
+        let topologies = vec![(snapshot.topology.clone(), interval.start..i64::MAX)];
+        let mut window = Self {
+            interval: interval.clone(),
+            channels,
+            heard_channels,
+            changes,
+            hearing,
+            topologies,
+        };
         let mut routed = window.add_snapshot(&snapshot, users, i64::MIN);
         for transition in iter_transitions(state, snapshot.revision)
             .take_while(|next| next.time_ms < interval.end)
         {
             snapshot = transition.apply_to_snapshot(state, &snapshot).unwrap_or(snapshot);
+            if let Some((topology, held)) = window.topologies.last_mut()
+                && topology.revision != snapshot.topology.revision
+            {
+                held.end = transition.time_ms.max(held.start);
+                let held = held.end..i64::MAX;
+                window.topologies.push((snapshot.topology.clone(), held));
+            }
             let before = std::mem::replace(
                 &mut routed,
                 window.add_snapshot(&snapshot, users, transition.time_ms),

@@ -14,7 +14,8 @@ A level is held for 1 s, through the pauses between words.
 | Rank per channel in the relay | 40 talkers in one channel cost a listener 16 streams, and in two channels 32 |
 | Also rank per listener | 40 talkers in 40 channels cost 16 streams. It is a scan per pair, so only listeners with more than four channels have it |
 
-A talker who is left out only for a listener of several busy channels gets no cue, because the talker's own crew hears the speech.
+A talker who is left out only for a listener of several busy channels at first got no cue, because the talker's own crew hears the speech.
+[It now does](unheard-talker-gets-no-cue.md).
 
 ## Duplicate credentials
 

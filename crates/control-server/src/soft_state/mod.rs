@@ -69,7 +69,16 @@ impl SoftState {
     ) {
         match message {
             RelayToControl::Status(report) => drop(self.relays.insert(relay, (report, now))),
-            RelayToControl::Health(health) => drop(self.relay_health.insert(relay, health.into())),
+            RelayToControl::Health(mut health) => {
+                // Only a restart makes a relay forget an outage before a headset returns.
+                if let Some(previous) =
+                    self.relay_health.get(&relay).filter(|_| !health.has_reachable_headsets)
+                {
+                    health.lost_headset_count =
+                        health.lost_headset_count.max(previous.lost_headset_count);
+                }
+                self.relay_health.insert(relay, health.into());
+            }
             RelayToControl::Sessions(reports) => {
                 if reports.is_complete {
                     self.remove_sessions(relay);

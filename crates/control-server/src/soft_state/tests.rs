@@ -143,3 +143,21 @@ fn ranks_access_points_and_separates_congestion_from_loss() {
     assert_eq!(causes, [[10.0, 0.0, 50.0], [0.0, 40.0, 0.0]]);
     assert_eq!(soft.collect_presence()[0].2, 64);
 }
+
+#[test]
+fn a_headset_outage_outlives_a_restart_of_its_relay() {
+    let mut soft = SoftState::default();
+    let lost_counts =
+        [(40, false), (0, false), (0, true)].map(|(lost_headset_count, has_reachable_headsets)| {
+            let health =
+                RelayHealth { lost_headset_count, has_reachable_headsets, ..Default::default() };
+            soft.handle_message(
+                Instant::now(),
+                Timestamp::now(),
+                NodeId(1),
+                RelayToControl::Health(health),
+            );
+            soft.relay_health[&NodeId(1)].lost_headset_count
+        });
+    assert_eq!(lost_counts, [40, 40, 0]);
+}

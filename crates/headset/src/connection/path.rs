@@ -29,6 +29,7 @@ pub(crate) enum Outgoing {
     },
     Nack(FrameId),
     End(FrameId),
+    NotForwarded(FrameId),
     Ping,
     /// Ends the datagram, so that the next copy of a frame is not lost with the previous one.
     Boundary,

@@ -54,6 +54,8 @@ pub(crate) struct Listener {
     active: Vec<Talker>,
     idle: BTreeMap<TalkerKey, Box<Talker>>,
     limiter: TalkerLimiter,
+    /// The latest frame that `limiter` has refused.
+    pub left_out_frame: Option<FrameId>,
     mixer: Mixer,
     pub volume: Volume,
     is_decoding: bool,
@@ -91,6 +93,7 @@ impl Listener {
             active: Vec::new(),
             idle: BTreeMap::new(),
             limiter: TalkerLimiter::default(),
+            left_out_frame: None,
             mixer: Mixer::default(),
             volume,
             is_decoding: config.is_decoding,
@@ -118,6 +121,7 @@ impl Listener {
         if view.is_some_and(|view| !self.admit_frame(now, &stamp, capture, view)) {
             let is_sender = |talker: &&mut Talker| talker.stamp.stream == stamp.stream;
             self.active.iter_mut().filter(is_sender).for_each(|talker| talker.is_left_out = true);
+            self.left_out_frame = Some(stamp.get_id());
             return;
         }
         let budget = self.compute_budget(

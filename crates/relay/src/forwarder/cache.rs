@@ -42,6 +42,8 @@ pub(super) struct CachedFrame {
     /// The last revision at which the talker passed the gate.
     passed_at: Revision,
     pub sent_paths: Paths,
+    /// A listener has reported that it leaves the frame out.
+    pub has_listener_notice: bool,
     pub mesh_source: Option<NodeId>,
     pub frame: StoredFrame,
 }
@@ -208,7 +210,13 @@ impl FrameCache {
         }
         *slot_sequence = sequence;
         let sent_paths = Paths::empty();
-        *slot = Some(CachedFrame { passed_at, sent_paths, mesh_source: None, frame: *frame });
+        *slot = Some(CachedFrame {
+            passed_at,
+            sent_paths,
+            has_listener_notice: false,
+            mesh_source: None,
+            frame: *frame,
+        });
         (stream.passed, stream.last_insert) = (passed, now);
         if frame.stamp.is_last {
             stream.end_sequence = Some(sequence);

@@ -200,7 +200,7 @@ impl Forwarder {
         Ok(())
     }
 
-    /// Tells the talker of a frame that a full line has shed it, if the talker is attached here.
+    /// Tells the talker of a frame that a listener does not get it, if the talker is attached here.
     /// Otherwise passes the notice along `paths`, and if `is_from_network` to other forwarders.
     pub(super) fn accept_shed_notice(
         &mut self,
@@ -317,6 +317,7 @@ impl Forwarder {
                 && !limiter.admit_frame(now, &frame.stamp, frame.capture.estimate)
             {
                 self.counters.count_drop(DropReason::TalkerLimit);
+                is_shed |= listener.is_primary;
                 continue;
             }
             let delivery = if listener.is_primary {

@@ -7,6 +7,12 @@ whose id that backup had, and gave the others their revoked ones.
 
 **Fix.** Such a restore stores the headsets that it removes, and that option revives exactly those.
 
+**First attempt.** It matched by lineage number and user id. An independent test repeated the foreign restore with the option, and Anna's
+headset became Carl's (`testing/processes/cases/evidence/repeated-restore-gives-headset-to-other-user.py`). The backup must now be this
+cluster's, and the user must have the same number or name.
+
+**Cost.** The state keeps a copy of the replaced routes until then.
+
 **Limit.** Badges and audit records after the own backup do not return.
 
 **Test.** `own_backup_revives_exactly_the_headsets_that_a_foreign_restore_removed`.

@@ -281,11 +281,14 @@ pub(crate) enum LogCommand {
     /// Ends a forced recovery. It carries a lower bound for the lineage.
     #[prost(uint32, tag = 15)]
     StartLineage(u32),
+    /// Replaces `StartLineage` from rules version 3.
+    #[prost(uint32, tag = 16)]
+    StartLineageWithNewCallIds(u32),
 }
 
 #[derive(Message)]
 struct LogPayload {
-    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15")]
+    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15, 16")]
     command: Option<LogCommand>,
 }
 

@@ -104,6 +104,11 @@ impl Snapshot {
         snapshot
     }
 
+    /// Continues at a pseudorandom one of the 2^30 call ids, because headsets may hold those of lost versions.
+    pub fn skip_call_ids(&mut self) {
+        self.created.call_count = self.hash.get_prefix() as u32 >> 2;
+    }
+
     pub fn iter_users(&self, kind: UserKind) -> impl Iterator<Item = &Arc<User>> {
         self.users.values().filter(move |user| user.kind == kind)
     }

@@ -62,7 +62,12 @@ fn apply_batch(
             Ok(Some(LogCommand::AdoptRejections(rejections))) => {
                 state.results.adopt_rejections(rejections.digests)
             }
-            Ok(Some(LogCommand::StartLineage(min_lineage))) => state.start_lineage(min_lineage),
+            Ok(Some(LogCommand::StartLineage(min_lineage))) => {
+                state.start_lineage(min_lineage, false)
+            }
+            Ok(Some(LogCommand::StartLineageWithNewCallIds(min_lineage))) => {
+                state.start_lineage(min_lineage, true)
+            }
             Ok(command) => batch.node_command = command,
             Err(error) => stop_replica(error.into()),
         }

@@ -323,7 +323,10 @@ impl Verification {
         });
         let commands = [
             Some(LogCommand::AdoptRejections(rejections)),
-            min_lineage.map(LogCommand::StartLineage),
+            min_lineage.map(match store.state.rules_version {
+                3.. => LogCommand::StartLineageWithNewCallIds,
+                _ => LogCommand::StartLineage,
+            }),
             alerts.map(|command| build_entry(store, "alerts", command)),
             build_topology_change(store, fence)
                 .map(|change| build_entry(store, "topology", (&change).into())),

@@ -91,8 +91,8 @@ struct StateRecord {
     dropped_administration_records: Option<DroppedRecords>,
     #[prost(uint32, repeated, tag = 94)]
     unenrolled_nodes: Vec<u32>,
-    #[prost(message, optional, tag = 95)]
-    displaced_headsets: Option<DisplacedHeadsets>,
+    #[prost(bytes = "bytes", optional, tag = 99)]
+    displaced_headsets: Option<Bytes>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -162,7 +162,10 @@ impl State {
             voices: self.voices.iter_records().cloned().collect(),
             schedules: clone_records(self.schedules.records.values()),
             displaced_schedules: self.displaced_schedules.clone().into_iter().collect(),
-            displaced_headsets: self.displaced_headsets.as_deref().cloned(),
+            displaced_headsets: self
+                .displaced_headsets
+                .as_ref()
+                .map(|displaced| displaced.0.encode().into()),
             rules_version: self.rules_version,
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
@@ -197,6 +200,8 @@ impl State {
         let (intact, damaged): (Vec<_>, _) =
             record.audit_segments.into_iter().partition(AuditSegment::is_intact);
         segments.extend(intact);
+        let displaced =
+            record.displaced_headsets.map(|bytes| Snapshot::decode(&bytes)).transpose()?;
         let mut state = Self {
             snapshot: Snapshot::decode(&record.snapshot)?,
             principals: Principals {
@@ -223,7 +228,7 @@ impl State {
                 records: index_records(record.schedules, |schedule| schedule.id.clone()),
             },
             displaced_schedules: record.displaced_schedules.into_iter().collect(),
-            displaced_headsets: record.displaced_headsets.map(Arc::new),
+            displaced_headsets: displaced.map(|routes| Arc::new(DisplacedHeadsets(routes))),
             rules_version: record.rules_version,
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),

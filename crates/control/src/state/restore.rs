@@ -38,7 +38,7 @@ impl State {
         let mut snapshot = running.snapshot.restore_routes(&restored.snapshot, lineage);
         let revived = running.displaced_headsets.take_if(|displaced| {
             restore.restores_removed_users
-                && !is_foreign
+                && self.shares_credential(&restored)
                 && displaced.covers_backup(&restored.snapshot)
         });
         if request.rules_version > 0 {
@@ -240,10 +240,13 @@ impl State {
 
     /// Keeps the routes and the version. Whoever holds a lost change then follows the new lineage,
     /// and no other change gets the lost one's revision.
-    pub(crate) fn start_lineage(&mut self, min_lineage: u32) {
+    pub(crate) fn start_lineage(&mut self, min_lineage: u32, skips_call_ids: bool) {
         let (request, replaced) = (self.build_recovery_request(), self.snapshot.revision);
         let lineage = Lineage(replaced.lineage.0.saturating_add(1).max(min_lineage));
         let mut snapshot = self.snapshot.start_lineage(lineage);
+        if skips_call_ids {
+            snapshot.skip_call_ids();
+        }
         self.snapshot.revision = snapshot.revision;
         snapshot.recovery.replaced_revisions.insert(snapshot.revision, replaced);
         snapshot.recovery.apply_update(Some(&build_recovery_update(self, &request, true)));

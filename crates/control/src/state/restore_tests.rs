@@ -285,7 +285,7 @@ fn versions_keep_their_audit_records_through_a_forced_recovery_but_not_a_restore
     let find_revision =
         |port: &Port| Some(port.state.find_audit_record(revision.version)?.get_revision());
     for name in ["Carl", "Dora"] {
-        port.state.start_lineage(0);
+        port.state.start_lineage(0, true);
         port.apply_operation(Operation::add_user(name));
         assert_eq!(find_revision(&port), Some(revision));
     }

@@ -420,3 +420,20 @@ fn relay_that_holds_a_fork_gets_a_new_lineage_to_follow() {
     let lineage = cluster.get_node(1).get_status().revision.lineage;
     assert!(lineage.0 > 1, "known issue: the relay cannot apply any change of {lineage:?}");
 }
+
+#[test]
+fn forced_recovery_does_not_reuse_the_id_of_a_lost_call() {
+    let mut cluster = start_with_relays(1);
+    ["anna", "bo"].into_iter().for_each(|name| add_distributed_user(&mut cluster, name));
+    let old_disk = cluster.copy_disk(1);
+    let start_call = |cluster: &mut Cluster| {
+        let (caller, callee) = ("anna".into(), "bo".into());
+        cluster.commit_operation(1, quayvox_routing::operation::StartCall { caller, callee });
+        cluster.get_node(1).get_state().snapshot.find_user("bo").unwrap().call.unwrap()
+    };
+    let lost_id = start_call(&mut cluster);
+    cluster.set_reachable_controls(3, &[]);
+    cluster.replace_disk(1, old_disk);
+    assert!(confirm_recovery(&mut cluster, 1));
+    assert_ne!(start_call(&mut cluster), lost_id);
+}

@@ -1,0 +1,49 @@
+"""Another cluster's backup is restored, and then again with --revive-removed-users. Anna's headset
+must not become the headset of Carl, who has her user id in that backup.
+
+--control repeats the restore without the option. --later passes the option to both restores, and
+uses the second one to undo the removal of a user."""
+
+import shutil
+import sys
+import time
+
+from recording_cluster import CONTROLS, RELAYS, Headset, run_scenario
+
+
+def run_case(cluster, is_control):
+    cluster.run_ctl("channel", "add", "Crane 5")
+    cluster.run_ctl("user", "add", "Carl", "--site", "north")
+    cluster.run_ctl("join", "Carl", "Crane 5")
+    cluster.run_ctl("user", "add", "Erik", "--site", "north")
+    cluster.run_ctl("backup", "--output", "other.backup")
+    for name in list(cluster.processes):
+        cluster.stop_node(name)
+    for name in ("port", "run"):
+        shutil.rmtree(cluster.directory / name)
+    cluster.start_cluster()
+    cluster.add_user("Anna", "Spare")
+    option = [] if is_control else ["--revive-removed-users"]
+    cluster.print_ctl("restore", "other.backup", "--confirm", *option * ("--later" in sys.argv))
+    if "--later" in sys.argv:
+        cluster.print_ctl("user", "remove", "Erik")
+    cluster.print_ctl("restore", "other.backup", "--confirm", *option)
+    cluster.add_user("Dora", "Crane 5")
+    dora = cluster.start_headset("Dora", 700, ["--talk", "ptt"])
+    anna = Headset(cluster, "Anna", 500, ["--talk", "ptt"])
+    time.sleep(4)
+    dora.talk(1)
+    if anna.process.poll() is None:
+        anna.talk(1)
+    time.sleep(1)
+    print(
+        "Anna:", anna.find_events("talker_started"), "\nDora:", dora.find_events("talker_started")
+    )
+    headsets = cluster.get_json("user", "show", "Carl")["headsets"]
+    return (
+        anna.find_events("talker_started")
+        and f"Anna's removed headset hears Crane 5 as Carl: {headsets}"
+    )
+
+
+run_scenario(run_case, {"north": CONTROLS + RELAYS})

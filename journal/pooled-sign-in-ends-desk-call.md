@@ -27,3 +27,6 @@ headset had made it, or could answer it. The device now makes or answers those c
 **A regression.** A review found that the new call revived one which a party had hung up out of coverage, because the late hang-up
 named the old id. A control node now follows that id through the audit log to the call that continues it, and a headset repeats a
 hang-up until it has a reply or a view with no call. `a_hang_up_out_of_coverage_ends_the_continued_call_but_no_new_one` shows it.
+A second review found that a restarted headset still played that call while there was no majority. It now hides an answered
+continuation until its hang-up has a reply: `a_continued_call_stays_hung_up_after_a_restart_without_a_majority`. A continuation that
+still rings looks like a new call, so it rings until then.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayvox_audio::Cue;
 use quayvox_protocol::datagram::{SpeechLevel, Stamp};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, UserId, Version, View};
+use quayvox_routing::{ChannelId, ChannelSlice, UserId, Version, View};
 use serde::Serialize;
 
 use crate::Event;
@@ -38,9 +38,18 @@ pub struct CallStatus {
 /// same parties. The control group gives a call a new id when a party's pooled device changes holder.
 pub(crate) fn find_continuation(previous: &View, view: &View) -> Option<[ChannelId; 2]> {
     let (old, new) = (previous.call.as_ref()?, view.call.as_ref()?);
-    // Only a continuation is answered in the version that starts it.
-    let is_unchanged = new.speakers.values().all(|speaker| speaker.speak_since == new.changed_at);
-    (old.id != new.id && old.call == new.call && is_unchanged).then_some([old.id, new.id])
+    (old.id != new.id && old.call == new.call && is_unchanged(new)).then_some([old.id, new.id])
+}
+
+/// Returns the call of `view` if it was answered in the version that started it, as only a
+/// continuation is.
+pub(crate) fn find_answered_continuation(view: &View) -> Option<ChannelId> {
+    let slice = view.call.as_ref()?;
+    (slice.call?.is_answered && is_unchanged(slice)).then_some(slice.id)
+}
+
+fn is_unchanged(call: &ChannelSlice) -> bool {
+    call.speakers.values().all(|speaker| speaker.speak_since == call.changed_at)
 }
 
 #[derive(Default)]

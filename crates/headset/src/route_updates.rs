@@ -14,7 +14,7 @@ use rand::RngExt;
 
 use crate::device_lock::CONTACT_CHECK;
 use crate::own_rights::decode_view;
-use crate::private_call::find_continuation;
+use crate::private_call::{find_answered_continuation, find_continuation};
 use crate::requests::RequestResult;
 use crate::routes::{remove_all_routes, remove_call};
 use crate::safety::Supervision;
@@ -40,7 +40,7 @@ impl Headset {
         if let Some([old, new]) =
             previous.as_ref().and_then(|previous| find_continuation(previous, &view))
             && self.store.get_record().left_call == Some(old.0)
-            && view.call.as_ref().and_then(|slice| slice.call).is_some_and(|call| call.is_answered)
+            && find_answered_continuation(&view).is_some()
         {
             self.leave_call(now, new);
         }
@@ -101,7 +101,12 @@ impl Headset {
         if wearer.is_none() {
             remove_all_routes(&mut routes);
         } else {
-            remove_call(&mut routes, self.store.get_record().left_call.map(ChannelId));
+            // Until a hang-up has its reply, a continuation may be that of the same call.
+            let left_call = self.store.get_record().left_call.map(ChannelId);
+            remove_call(
+                &mut routes,
+                left_call.map(|id| find_answered_continuation(view).unwrap_or(id)),
+            );
             self.alert_channels
                 .extend_view(&mut routes, |sender| self.emergencies.carries_voice(sender));
         }

@@ -382,3 +382,21 @@ fn a_hang_up_out_of_coverage_ends_the_continued_call_but_no_new_one() {
         assert_eq!(count_calls(&testbed), usize::from(has_new_call), "is_answered {is_answered}");
     }
 }
+
+#[test]
+fn a_continued_call_stays_hung_up_after_a_restart_without_a_majority() {
+    let mut testbed = start_answered_call();
+    add_held_device(&mut testbed, "user-0");
+    testbed.set_link_state(CALLEE, LinkState::Down);
+    testbed.clients[CALLEE].drops_requests = true;
+    testbed.clients[CALLEE].engine.hang_up(testbed.now);
+    testbed.apply_change([SignOut { device: "unit".into() }.into()]);
+    testbed.is_control_up = false;
+    testbed.restart_client(CALLEE);
+    testbed.advance_millis(3000);
+    assert_eq!(get_states(&testbed), [Some(CallState::Active), None]);
+    assert_eq!(testbed.find_listeners(CALLER), [0; 0]);
+    testbed.is_control_up = true;
+    testbed.advance_millis(12_000);
+    assert_eq!(count_calls(&testbed), 0);
+}

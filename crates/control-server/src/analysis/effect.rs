@@ -31,7 +31,9 @@ pub fn create_tracker(state: &NodeState, version: Version) -> Option<EffectTrack
 }
 
 pub fn build_effect(state: &NodeState, version: Version, mut tracker: EffectTracker) -> Effect {
-    let (evidence, topology) = (&state.evidence, &state.snapshot.topology);
+    let mut enrolled = (*state.snapshot.topology).clone();
+    enrolled.nodes.retain(|id, _| !state.unenrolled_nodes.contains(id));
+    let (evidence, topology) = (&state.evidence, &enrolled);
     let in_effect = tracker.check_effect(evidence, topology);
     let describe_contact = |contact: LastContact| LastSeen {
         time: state.clock.get_time() - (evidence.get_capture_time() - contact.time),

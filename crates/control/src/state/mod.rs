@@ -92,7 +92,7 @@ pub struct State {
     /// Added under rules version 3 or later, so they never ran version 0.1.0.
     upgraded_nodes: OrdSet<NodeId>,
     /// Each got an enrolment token, and has never had a certificate, so it holds no version.
-    pub(crate) unenrolled_nodes: OrdSet<NodeId>,
+    pub unenrolled_nodes: OrdSet<NodeId>,
     pub(crate) results: keys::KeyResults,
     usage: limits::UsageCache,
 }

@@ -103,3 +103,30 @@ fn revoked_headset_id_is_never_enrolled_again() {
     let mut state = State::decode(&state.encode()).unwrap();
     assert_eq!(apply_command(&mut state, enrolment), Err(RejectionKind::Forbidden));
 }
+
+#[test]
+fn account_digest_ends_only_that_accounts_sessions_after_a_rollback_and_in_a_preview() {
+    let mut old = create_state();
+    let account =
+        Account { name: ACCOUNT_NAME.into(), password_hash: "hash".into(), ..Account::default() };
+    apply_command(&mut old, Command::PutAccount(account)).unwrap();
+    let mut sessions = ["other", "listed", "unlisted"].map(|id| build_session(&old, id));
+    sessions[0].account = "other".into();
+    for session in &sessions[..2] {
+        apply_command(&mut old, Command::PutSession(session.clone())).unwrap();
+    }
+    let (mut new, mut preview) = (old.clone(), old.clone());
+    let revocation = SessionRevocation {
+        account: ACCOUNT_NAME.to_uppercase(),
+        id: None,
+        has_account_digest: true,
+    };
+    apply_command(&mut new, Command::RevokeSessions(revocation)).unwrap();
+    preview.preview_revocations(new.snapshot.clone());
+    for state in adopt_state(&old, &new).into_iter().chain([new, preview]) {
+        assert_eq!(
+            sessions.each_ref().map(|session| can_write(&state, session)),
+            [true, false, false]
+        );
+    }
+}

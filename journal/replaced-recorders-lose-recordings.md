@@ -14,11 +14,12 @@ their writer's key to stay verifiable through rotations. Copying through a contr
 between sites. The oldest stored minute cannot serve as the position, because late receipts are filed under their own time.
 
 **Cost.** A new message between recorders; a 0.2.0 partner ignores it until it is upgraded. An enrolled recorder can read the
-others' records without an access record. A partner's speech of other sites is copied too, and what two partners hold is stored twice.
+others' records without an access record. A partner's speech of other sites is copied too.
 
 **First version.** An independent test of this fix lost recordings in three ways. It copied only from the oldest recorder with equal sites, which
 failed with a third recorder, and when another site borrowed one. And a partner answered before relays had delivered its backlog. A backfill that
-could not start was also not reported. Each has a case in `testing/processes`.
+could not start was also not reported. A second test found that one relay of a site cannot vouch for the others, that a dead partner or an
+unenrolled relay blocked the copy, and that duplicates multiplied with each replacement. All but the last have a case in `testing/processes`.
 
 **Test.** `a_recording_survives_the_loss_of_each_recorders_disk_in_turn`, an expected failure before;
 `a_new_store_copies_each_older_record_once_across_restarts`.

@@ -16,7 +16,7 @@ use quayvox_routing::{Node, NodeId, Topology};
 
 use crate::cluster_time::ClusterTime;
 use crate::intake::Intake;
-use crate::partner::{PartnerLink, collect_recorded_sites, iter_partners, iter_sending_relays};
+use crate::partner::{PartnerLink, iter_partners, iter_sending_relays};
 use crate::store::{BackfillProgress, ReceivedPage};
 
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,6 +25,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Exceeds a relay's restart.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a partner's backfill waits for a relay that has gone silent.
+const BACKLOG_TIMEOUT_MS: i64 = 10 * 60_000;
 /// In bytes. Past it, batches wait on their relays.
 const MAX_INTAKE_SIZE: usize = 24 << 20;
 const MAX_PENDING_QUERY_COUNT: usize = 16;
@@ -156,7 +158,7 @@ impl Recorder {
             silent_relays: silent.map(|(relay, _)| relay.0).collect(),
             sent_at_micros: now.as_micros(),
             is_backfilling: now >= self.backfill_reported_at
-                && self.find_backfill_source(&self.topology).is_some(),
+                && !self.collect_backfill_sources(&self.topology).is_empty(),
         }
     }
 
@@ -206,20 +208,22 @@ impl Recorder {
         }
     }
 
-    /// Returns the partner and the end of the next page to copy.
-    fn find_backfill_source<'a>(&self, topology: &'a Topology) -> Option<(&'a Node, i64)> {
-        iter_partners(self.node, topology).find_map(|partner| {
+    /// Returns each partner that has records left to copy, with the end of its next page.
+    fn collect_backfill_sources<'a>(&self, topology: &'a Topology) -> Vec<(&'a Node, i64)> {
+        let get_source = |partner: &'a Node| {
             Some((partner, self.store_health.backfill.get_position(partner.id)?))
-        })
+        };
+        iter_partners(self.node, topology).filter_map(get_source).collect()
     }
 
-    /// Returns whether a relay of each recorded site has delivered its backlog up to `until_ms`.
+    /// Returns whether each relay has delivered its backlog up to `until_ms`, or counts as down.
     fn has_received_backlogs(&self, now: LocalTime, until_ms: i64) -> bool {
-        let until_ms = until_ms.min(self.time.get_time_ms(now) - WRITE_INTERVAL.as_millis() as i64);
-        collect_recorded_sites(self.node, &self.topology).into_iter().all(|site| {
-            iter_sending_relays(self.node, &self.topology).any(|relay| {
-                relay.site == site && self.intake.covered_until_ms.get(&relay.id) >= Some(&until_ms)
-            })
+        let time_ms = self.time.get_time_ms(now);
+        let until_ms = until_ms.min(time_ms - WRITE_INTERVAL.as_millis() as i64);
+        self.relay_deadlines.iter().all(|(relay, deadline)| {
+            let covered_ms = self.intake.covered_until_ms.get(relay).copied();
+            covered_ms >= Some(until_ms)
+                || (now > *deadline && covered_ms < Some(time_ms - BACKLOG_TIMEOUT_MS))
         })
     }
 
@@ -227,7 +231,9 @@ impl Recorder {
     fn request_backfill_page(&mut self) {
         let health = &self.store_health;
         if health.backfill != BackfillProgress::Complete
-            && let Some((partner, until_ms)) = self.find_backfill_source(&self.topology)
+            && let sources = self.collect_backfill_sources(&self.topology)
+            && let Some(&(partner, until_ms)) =
+                sources.get(self.partner.failure_count % sources.len().max(1))
             && health.write_error.is_none()
             && !health.is_nearly_full
             && self.time.is_confirmed()
@@ -284,8 +290,10 @@ impl Recorder {
                     if page.from_ms.is_some() {
                         self.backfill_reported_at = now;
                     }
-                    let is_last_source = iter_partners(self.node, &self.topology)
-                        .all(|partner| partner.id <= source);
+                    let is_last_source = self
+                        .collect_backfill_sources(&self.topology)
+                        .iter()
+                        .all(|(partner, _)| partner.id == source);
                     self.backfill_page = Some(ReceivedPage { page, source, is_last_source });
                     self.start_write(now);
                 }

@@ -9,6 +9,8 @@ use quayvox_routing::{Node, NodeId, Role, SiteId, Topology};
 #[derive(Default)]
 pub(crate) struct PartnerLink {
     is_dialling: bool,
+    /// Selects the partner, so that an unreachable one blocks no other.
+    pub failure_count: usize,
     connection: Option<(ConnectionId, Identity)>,
 }
 
@@ -20,9 +22,12 @@ impl PartnerLink {
     pub fn handle_transport(&mut self, event: &TransportEvent) {
         match *event {
             TransportEvent::Connected { connection, peer, is_initiator: true, .. } => {
-                *self = Self { is_dialling: false, connection: Some((connection, peer)) }
+                (self.is_dialling, self.connection) = (false, Some((connection, peer)))
             }
-            TransportEvent::ConnectFailed { .. } => self.is_dialling = false,
+            TransportEvent::ConnectFailed { .. } => {
+                self.is_dialling = false;
+                self.failure_count += 1;
+            }
             _ => {}
         }
     }
@@ -48,7 +53,7 @@ impl PartnerLink {
 }
 
 /// Returns the sites whose relays send to `recorder`.
-pub(crate) fn collect_recorded_sites(recorder: NodeId, topology: &Topology) -> BTreeSet<SiteId> {
+fn collect_recorded_sites(recorder: NodeId, topology: &Topology) -> BTreeSet<SiteId> {
     iter_sending_relays(recorder, topology).map(|relay| relay.site).collect()
 }
 

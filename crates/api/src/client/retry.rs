@@ -46,8 +46,12 @@ impl Client {
         // 1.7 s by default: longer than an election, and short enough for a prompt refusal.
         let mut refusal_deadline = start + self.timeout * 3 / 8;
         let is_write = request.kind == RequestKind::Write;
-        let mut proof_needed_at = None;
+        let mut refused_indexes = Vec::new();
         let download_deadline = &Mutex::new(start);
+        let extend_download = || {
+            let deadline = Instant::now() + self.timeout / 12;
+            *download_deadline.lock().expect("no panic while locked") = deadline;
+        };
         let mut attempts = FuturesUnordered::new();
         let mut pending_indexes = Vec::new();
         let mut unknown_reason = None;
@@ -65,51 +69,56 @@ impl Client {
                 } else if let Some(index) = self.get_preferred_index() {
                     return index;
                 }
-                let proof_needed_at = proof_needed_at.filter(|_| can_refuse);
-                self.select_node(request, &pending_indexes, proof_needed_at, &mut refusal_reason)
-                    .await
+                // A node waits 1.4 s for an election. A second one must prove that it will not.
+                let proof_needed_at = (can_refuse && !refused_indexes.is_empty())
+                    .then(|| start + self.timeout * 3 / 10);
+                self.select_node(
+                    request,
+                    &pending_indexes,
+                    &refused_indexes,
+                    proof_needed_at,
+                    &mut refusal_reason,
+                )
+                .await
             };
             tokio::select! {
-                           biased;
-                           Some((index, result)) = attempts.next() => {
-                               pending_indexes.retain(|&pending_index| pending_index != index);
-                               let has_answered = matches!(result, Ok(_) | Err(RequestError::Invalid(_)));
-                               self.set_preferred_index(has_answered.then_some(index));
-                               let may_apply = is_write && (unknown_reason.is_some() || !attempts.is_empty());
-                               match result {
-                                   Err(RequestError::Invalid(error)) if may_apply && !error.committed => {
-                                       refusal_reason = error.message;
-                                   }
-                                   Err(RequestError::Unknown(reason)) if is_write => {
-                                       unknown_reason = Some(reason);
-                                   }
-                                   Err(RequestError::Unknown(reason) | RequestError::Refused(reason)) => {
-                                       refusal_reason = reason;
-                                       // A node waits 1.4 s for an election. A second node must prove that it
-                                       // will not wait too.
-                                       if proof_needed_at.replace(start + self.timeout * 3 / 10).is_none() {
-                                           refusal_deadline = refusal_deadline.max(Instant::now() + self.timeout / 16).min(start + self.timeout);
-                                       }
-                                   }
-                                   Ok(_) | Err(RequestError::Invalid(_)) => return result,
-                               }
-                               delay = RETRY_DELAY;
-                           }
-                           () = sleep_until(deadline) => break,
-                           index = next_index => {
-                               pending_indexes.push(index);
-                               let connection = &self.connections[index];
-                               let attempt = async move {
-                                   let response = connection.open_response(request).await?;
-                                   let extend_deadline = || {
-            *download_deadline.lock().expect("no panic while locked") = Instant::now() + self.timeout / 12;
-            };
-            connection.read_body(response, extend_deadline).await
-                               };
-                               attempts.push(async move { (index, attempt.await) });
-                               delay = LIVENESS_TIMEOUT;
-                           }
-                       }
+                biased;
+                Some((index, result)) = attempts.next() => {
+                    pending_indexes.retain(|&pending_index| pending_index != index);
+                    let has_answered = matches!(result, Ok(_) | Err(RequestError::Invalid(_)));
+                    self.set_preferred_index(has_answered.then_some(index));
+                    let may_apply = is_write && (unknown_reason.is_some() || !attempts.is_empty());
+                    match result {
+                        Err(RequestError::Invalid(error)) if may_apply && !error.committed => {
+                            refusal_reason = error.message;
+                        }
+                        Err(RequestError::Unknown(reason)) if is_write => {
+                            unknown_reason = Some(reason);
+                        }
+                        Err(RequestError::Unknown(reason) | RequestError::Refused(reason)) => {
+                            refusal_reason = reason;
+                            if refused_indexes.is_empty() {
+                                refusal_deadline = (Instant::now() + self.timeout / 16)
+                                    .clamp(refusal_deadline, start + self.timeout);
+                            }
+                            refused_indexes.push(index);
+                        }
+                        Ok(_) | Err(RequestError::Invalid(_)) => return result,
+                    }
+                    delay = RETRY_DELAY;
+                }
+                () = sleep_until(deadline) => break,
+                index = next_index => {
+                    pending_indexes.push(index);
+                    let connection = &self.connections[index];
+                    let attempt = async move {
+                        let response = connection.open_response(request).await?;
+                        connection.read_body(response, extend_download).await
+                    };
+                    attempts.push(async move { (index, attempt.await) });
+                    delay = LIVENESS_TIMEOUT;
+                }
+            }
         }
         self.set_preferred_index(None);
         if !attempts.is_empty() {
@@ -140,7 +149,7 @@ impl Client {
         let open_response = async {
             let index = match self.get_preferred_index() {
                 Some(index) => index,
-                None => self.select_node(request, &[], None, &mut reason).await,
+                None => self.select_node(request, &[], &[], None, &mut reason).await,
             };
             self.connections[index].open_response(request).await
         };
@@ -190,6 +199,7 @@ impl Client {
         &self,
         request: &Request,
         pending_indexes: &[usize],
+        refused_indexes: &[usize],
         proof_needed_at: Option<Instant>,
         refusal_reason: &mut String,
     ) -> usize {
@@ -226,7 +236,9 @@ impl Client {
                 if request.kind == RequestKind::StaleRead {
                     let chosen =
                         fallback.get_or_insert((index, Instant::now() + PROBE_GRACE_PERIOD));
-                    if !health.recovering {
+                    if !refused_indexes.contains(&index)
+                        && (!health.recovering || refused_indexes.contains(&chosen.0))
+                    {
                         chosen.0 = index;
                     }
                 }

@@ -29,11 +29,14 @@ impl State {
             (_, Some(record)) if record.get_revision() == revision => *record.hash == hash.0,
             _ => {
                 let replaced = &self.snapshot.recovery.replaced_revisions;
+                // Then the log was not trimmed, but replaced.
+                let has_older_record =
+                    self.audit.iter().next().is_some_and(|oldest| oldest.get_revision() < revision);
                 let mut lineage_ends = replaced.values().chain([&self.snapshot.revision]);
                 lineage_ends.any(|end| revision.lineage == end.lineage && revision <= *end)
-                    && !replaced
-                        .keys()
-                        .any(|first| *first > revision && self.is_foreign_restore(*first))
+                    && !replaced.keys().any(|first| {
+                        (*first > revision || has_older_record) && self.is_foreign_restore(*first)
+                    })
                     && self.shares_credential(backup)
             }
         }

@@ -39,7 +39,6 @@ fn a_crash_before_a_selection_is_stored_sends_no_speech_to_the_previous_channel(
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_talker_whom_a_listener_of_many_channels_does_not_get_is_told_so() {
     let talkers = 2..22;
     let mut testbed = Testbed::start(talkers.end);
@@ -60,12 +59,11 @@ fn a_talker_whom_a_listener_of_many_channels_does_not_get_is_told_so() {
         let mut played = testbed.clients[LISTENER].iter_played();
         let is_heard = played.any(|(stamp, _)| stamp.route.talker == UserId(index as u32 + 1));
         let has_cue = !testbed.clients[index].find_cue_times(Cue::NotHeard).is_empty();
-        assert!(is_heard || has_cue, "known issue: talker {index} is not heard, and has no cue");
+        assert!(is_heard || has_cue, "talker {index} is not heard, and has no cue");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_caller_is_told_when_the_other_party_hangs_up_without_a_majority() {
     let mut testbed = Testbed::start(2);
     testbed.clients[TALKER].engine.call_user(testbed.now, "user-1").unwrap();
@@ -82,7 +80,7 @@ fn a_caller_is_told_when_the_other_party_hangs_up_without_a_majority() {
     let has_cue = [Cue::CallEnded, Cue::NotHeard, Cue::NoListeners]
         .into_iter()
         .any(|cue| !testbed.clients[TALKER].find_cue_times(cue).is_empty());
-    assert!(is_heard || has_cue, "known issue: the caller is not heard, and has no cue");
+    assert!(is_heard || has_cue, "the caller is not heard, and has no cue");
 }
 
 #[test]

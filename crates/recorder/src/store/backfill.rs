@@ -1,11 +1,14 @@
 //! Reads and stores the pages by which a recorder with a new `data_dir` gets its partner's records.
 
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 
+use prost::Message;
 use quayvox_node::files::{parse_file, write_private_file};
-use quayvox_protocol::recording::{BackfillPage, Evidence};
+use quayvox_protocol::recording::{BackfillPage, Evidence, Span};
 use quayvox_routing::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -16,23 +19,23 @@ const PROGRESS_NAME: &str = "backfill.json";
 /// About 10 MB at 100 talkers. It divides a minute.
 const PAGE_MS: i64 = 30_000;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BackfillProgress {
     /// No relay has sent to this directory yet.
     Unstarted,
-    /// The records before `start_ms` are copied from each partner, in the order of their ids.
-    /// Those before `until_ms` remain for `source`, and all of them for greater ids.
-    Copying { start_ms: i64, source: u32, until_ms: i64 },
+    /// The records before `start_ms` are copied from each partner. `positions` has the end of the next page
+    /// by the partner's id, or `None` after its last page.
+    Copying { start_ms: i64, positions: BTreeMap<u32, Option<i64>> },
     #[default]
     Complete,
 }
 
 impl BackfillProgress {
     /// Returns the end of the next page to copy from `partner`.
-    pub fn get_position(self, partner: NodeId) -> Option<i64> {
-        let Self::Copying { start_ms, source, until_ms } = self else { return None };
-        (partner.0 >= source).then_some(if partner.0 == source { until_ms } else { start_ms })
+    pub fn get_position(&self, partner: NodeId) -> Option<i64> {
+        let Self::Copying { start_ms, positions } = self else { return None };
+        positions.get(&partner.0).copied().unwrap_or(Some(*start_ms))
     }
 
     pub(super) fn read_file(directory: &Path) -> Self {
@@ -46,8 +49,8 @@ impl BackfillProgress {
             .unwrap_or(Self::Unstarted)
     }
 
-    pub(super) fn write_file(self, directory: &Path) -> io::Result<()> {
-        write_private_file(&directory.join(PROGRESS_NAME), &serde_json::to_vec(&self)?)
+    pub(super) fn write_file(&self, directory: &Path) -> io::Result<()> {
+        write_private_file(&directory.join(PROGRESS_NAME), &serde_json::to_vec(self)?)
             .map_err(io::Error::other)
     }
 }
@@ -61,7 +64,6 @@ pub struct ReceivedPage {
 impl Store {
     /// Returns the newest intact records before `until_ms`.
     pub fn read_backfill_page(&self, until_ms: i64) -> io::Result<BackfillPage> {
-        let mut page = BackfillPage { until_ms, ..BackfillPage::default() };
         let last_minute = until_ms.saturating_sub(1).div_euclid(MINUTE_MS);
         let hours = list_hours(&self.directory)?.into_iter().rev();
         for hour in hours.filter(|hour| hour * 60 <= last_minute) {
@@ -69,43 +71,51 @@ impl Store {
             let mut minutes = segments.iter().map(|(minute, _)| *minute);
             let Some(minute) = minutes.rfind(|minute| *minute <= last_minute) else { continue };
             let from_ms = (until_ms.min((minute + 1) * MINUTE_MS) - 1) / PAGE_MS * PAGE_MS;
-            let (interval, mut scan) = (from_ms..until_ms, Scan::new(&self.keys));
-            for (_, name) in segments.iter().filter(|segment| segment.0 == minute) {
-                let append_section = |mut section: Evidence| {
-                    section.runs.retain(|run| interval.contains(&run.span.time_ms));
-                    section.receipts.retain(|receipt| interval.contains(&receipt.span.time_ms));
-                    section.alarms.retain(|alarm| interval.contains(&alarm.time_ms));
-                    section.coverage.retain(|coverage| interval.contains(&coverage.until_ms));
-                    page.evidence.append_records(section);
-                };
-                let file = File::open(self.directory.join(name));
-                scan.read_segment((minute, name), file, |_| true, append_section);
-            }
-            page.from_ms = Some(from_ms);
-            break;
+            let evidence = self.read_records(from_ms..until_ms)?;
+            return Ok(BackfillPage { from_ms: Some(from_ms), until_ms, evidence });
         }
-        Ok(page)
+        Ok(BackfillPage { until_ms, ..BackfillPage::default() })
+    }
+
+    /// Returns the records of `interval` that are in its first minute.
+    fn read_records(&self, interval: Range<i64>) -> io::Result<Evidence> {
+        let minute = interval.start / MINUTE_MS;
+        let (mut evidence, mut scan) = (Evidence::default(), Scan::new(&self.keys));
+        let segments = list_segments(&self.directory, minute / 60)?;
+        for (_, name) in segments.iter().filter(|segment| segment.0 == minute) {
+            let append_section = |mut section: Evidence| {
+                section.runs.retain(|run| interval.contains(&run.span.time_ms));
+                section.receipts.retain(|receipt| interval.contains(&receipt.span.time_ms));
+                section.alarms.retain(|alarm| interval.contains(&alarm.time_ms));
+                section.coverage.retain(|coverage| interval.contains(&coverage.until_ms));
+                evidence.append_records(section);
+            };
+            let file = File::open(self.directory.join(name));
+            scan.read_segment((minute, name), file, |_| true, append_section);
+        }
+        Ok(evidence)
     }
 
     /// Leaves the records of a page to the next write, unless it is not the next page. `time_ms`
     /// must be confirmed.
     pub fn queue_backfill_page(&mut self, received: ReceivedPage, time_ms: i64) {
-        let ReceivedPage { page, source, is_last_source } = received;
-        let BackfillProgress::Copying { start_ms, .. } = self.backfill else { return };
+        let ReceivedPage { mut page, source, is_last_source } = received;
         if self.backfill.get_position(source) != Some(page.until_ms) {
             return;
         }
         let retained = time_ms - self.retention_ms..page.until_ms;
-        self.backfill = match page.from_ms.filter(|from_ms| retained.contains(from_ms)) {
-            Some(from_ms) => {
-                self.queue_evidence(page.evidence);
-                BackfillProgress::Copying { start_ms, source: source.0, until_ms: from_ms }
-            }
-            None if is_last_source => BackfillProgress::Complete,
-            None => {
-                BackfillProgress::Copying { start_ms, source: source.0 + 1, until_ms: start_ms }
-            }
-        };
+        let position = page.from_ms.filter(|from_ms| retained.contains(from_ms));
+        if let BackfillProgress::Copying { positions, .. } = &mut self.backfill {
+            positions.insert(source.0, position);
+        }
+        if let Some(from_ms) = position {
+            // After a read error, a duplicate is better than a gap.
+            let stored = self.read_records(from_ms..page.until_ms).unwrap_or_default();
+            drop_stored_records(&mut page.evidence, &stored);
+            self.queue_evidence(page.evidence);
+        } else if is_last_source {
+            self.backfill = BackfillProgress::Complete;
+        }
     }
 
     /// Relays send whatever follows their first records.
@@ -114,7 +124,7 @@ impl Store {
             && let Some(until_ms) = evidence.coverage.iter().map(|coverage| coverage.until_ms).max()
         {
             let start_ms = until_ms.max(self.time_ms);
-            self.backfill = BackfillProgress::Copying { start_ms, source: 0, until_ms: start_ms };
+            self.backfill = BackfillProgress::Copying { start_ms, positions: BTreeMap::new() };
         }
     }
 
@@ -122,8 +132,26 @@ impl Store {
     pub(super) fn store_backfill_progress(&mut self) -> io::Result<()> {
         if self.stored_backfill != self.backfill {
             self.backfill.write_file(&self.directory)?;
-            self.stored_backfill = self.backfill;
+            self.stored_backfill = self.backfill.clone();
         }
         Ok(())
     }
+}
+
+/// Without it, the copies from several partners would multiply with each replacement.
+fn drop_stored_records(evidence: &mut Evidence, stored: &Evidence) {
+    fn drop_equal_records<T: Message>(records: &mut Vec<T>, stored: &[T]) {
+        let mut known = HashSet::<_>::from_iter(stored.iter().map(T::encode_to_vec));
+        records.retain(|record| known.insert(record.encode_to_vec()));
+    }
+    drop_equal_records(&mut evidence.receipts, &stored.receipts);
+    drop_equal_records(&mut evidence.alarms, &stored.alarms);
+    drop_equal_records(&mut evidence.coverage, &stored.coverage);
+    let build_key = |(span, payload): (Span, &[u8])| {
+        (span.source.encode_to_vec(), span.first_sequence, payload.to_vec())
+    };
+    let known = HashSet::<_>::from_iter(
+        stored.runs.iter().flat_map(|run| run.iter_frames()).map(build_key),
+    );
+    evidence.runs.retain(|run| run.iter_frames().any(|frame| !known.contains(&build_key(frame))));
 }

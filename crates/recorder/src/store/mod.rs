@@ -95,8 +95,8 @@ impl Store {
             written_sizes: BTreeMap::new(),
             oldest_hour: i64::MIN,
             listed_authority_id: None,
+            stored_backfill: backfill.clone(),
             backfill,
-            stored_backfill: backfill,
         })
     }
 
@@ -128,7 +128,7 @@ impl Store {
             is_nearly_full: free_bytes.saturating_sub(self.min_free_bytes)
                 < bytes_per_minute * WARNING_MINUTES,
             free_bytes,
-            backfill: self.stored_backfill,
+            backfill: self.stored_backfill.clone(),
         }
     }
 

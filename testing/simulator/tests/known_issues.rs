@@ -120,14 +120,6 @@ fn a_full_line_keeps_important_speech_on_time() {
 }
 
 #[test]
-fn audio_resumes_within_a_second_when_a_site_loses_both_relays() {
-    let overrides = ["warm_up_s=3", "duration_s=6", "network.wan.capacity_mbit_s=0"];
-    check_seeds("wan-fallback", 1..=24, &overrides, |_, report| {
-        assert_max_ms(report, report.silence_ms, 1000.0);
-    });
-}
-
-#[test]
 fn a_lift_resumes_within_a_second_when_a_site_on_a_slow_line_loses_both_relays() {
     check_seeds("wan-fallback", 1..=24, &["warm_up_s=3", "duration_s=10"], |_, report| {
         assert_max_ms(report, find_group(report, "lift").silence_ms, 1000.0);

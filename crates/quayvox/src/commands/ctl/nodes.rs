@@ -204,7 +204,7 @@ async fn add_node(
 fn warn_about_recordings(node: &NodeStatus) {
     if node.role == Role::Recorder {
         eprintln!(
-            "warning: no recorder copies the recordings of {:?}; move its data_dir to its successor",
+            "warning: recordings that only {:?} holds are lost, unless you move its data_dir to its successor",
             node.name
         );
     }

@@ -48,4 +48,4 @@ changes were not measured separately.
 
 `test_a_row_with_another_persons_number_needs_confirmation` once left its confirmation open on a busy machine. By the code, "Change anyway"
 opens over the button that was just clicked, so the guard discards a click within 1 s if it sampled that button while the request
-ran. That is the guard's purpose, so the tests confirm by keyboard.
+ran. That is the guard's purpose, so the tests rest the pointer on the button before they click.

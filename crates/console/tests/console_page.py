@@ -11,6 +11,8 @@ from playwright.sync_api import Locator, Page, Request, expect
 
 PASSWORD = "correct-horse"
 TIME_ZONE = "Europe/Copenhagen"
+# That of `pointer.js`, and two of its sample intervals.
+MOUSE_REACTION_MS = 1200
 PHONE = {"viewport": {"width": 390, "height": 720}, "has_touch": True, "is_mobile": True}
 
 expect.set_options(timeout=TIMEOUT_S * 1000)
@@ -78,7 +80,10 @@ class Console:
 
     def confirm_change(self) -> None:
         """The page discards a prompt click if this button has covered the one that was clicked."""
-        self.page.get_by_role("button", name="Change anyway").press("Enter")
+        button = self.page.get_by_role("button", name="Change anyway")
+        button.hover()
+        self.page.wait_for_timeout(MOUSE_REACTION_MS)
+        button.click()
 
     def submit_dialog(self, **values: str) -> None:
         """`values` maps the names of inputs to their text."""

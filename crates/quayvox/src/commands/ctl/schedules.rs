@@ -93,26 +93,31 @@ pub async fn run_command(command: ScheduleCommand, context: &Context) -> anyhow:
 
 pub fn format_schedules(schedules: &[Schedule]) -> String {
     let rows = schedules.iter().map(|schedule| {
-        let error = schedule.error.iter().map(|error| format!("\n  error: {error}"));
-        let held_back =
-            schedule.held_back_descriptions.iter().map(|text| format!("\n  held back: {text}"));
-        let skipped = schedule.skipped.iter().map(|text| format!("\n  skipped: {text}"));
-        let late_run = (schedule.ran_at.iter())
-            .filter(|time| {
-                time.as_millisecond() - schedule.at.as_millisecond() > LATE_RUN_THRESHOLD_MS
-            })
-            .map(|time| format!("\n  ran late, at {}", format_time(*time)));
         [
             schedule.id.clone(),
             format_time(schedule.at),
             format!("{:?}", schedule.state).to_lowercase(),
             format_optional(schedule.version),
             schedule.actor.clone(),
-            schedule.description.replace(char::is_control, " ")
-                + &late_run.chain(error).chain(held_back).chain(skipped).collect::<String>(),
+            schedule.description.clone(),
         ]
     });
-    format_table(["ID", "AT", "STATE", "VERSION", "ACTOR", "DESCRIPTION"], rows)
+    let table = format_table(["ID", "AT", "STATE", "VERSION", "ACTOR", "DESCRIPTION"], rows);
+    let details = std::iter::once(String::new()).chain(schedules.iter().map(format_details));
+    Vec::from_iter(table.lines().zip(details).map(|(row, details)| format!("{row}{details}")))
+        .join("\n")
+}
+
+/// Returns the lines that follow the row of `schedule`, each after a line break.
+fn format_details(schedule: &Schedule) -> String {
+    let late_run = (schedule.ran_at.iter())
+        .filter(|time| time.as_millisecond() - schedule.at.as_millisecond() > LATE_RUN_THRESHOLD_MS)
+        .map(|time| format!("ran late, at {}", format_time(*time)));
+    let error = schedule.error.iter().map(|error| format!("error: {error}"));
+    let held_back = schedule.held_back_descriptions.iter().map(|text| format!("held back: {text}"));
+    let skipped = schedule.skipped.iter().map(|text| format!("skipped: {text}"));
+    let lines = late_run.chain(error).chain(held_back).chain(skipped);
+    lines.map(|line| String::from("\n  ") + &line.replace(char::is_control, " ")).collect()
 }
 
 #[test]

@@ -165,14 +165,7 @@ impl Context {
         let mut text = format!("acknowledged: version {version}");
         let mut result = Ok(());
         if self.options.wait {
-            // A failure to read the effect must not be reported as a refusal of the change.
-            result = match self.wait_for_effect(awaited_version).await {
-                Ok(effect) if effect.in_effect => Ok(()),
-                Ok(effect) => Err(format_effect(&effect)),
-                Err(_) => {
-                    Err(format!("no control node reported the effect of version {awaited_version}"))
-                }
-            };
+            result = self.require_effect(awaited_version).await;
             report["in_effect"] = result.is_ok().into();
             if result.is_ok() {
                 text = format!("in effect: version {version}");
@@ -180,6 +173,15 @@ impl Context {
         }
         self.print_value(&report, |_| text)?;
         Ok(result.map_err(CommandError::NotInEffect)?)
+    }
+
+    pub async fn require_effect(&self, version: Version) -> Result<(), String> {
+        // A failure to read the effect must not be reported as a refusal of the change.
+        match self.wait_for_effect(version).await {
+            Ok(effect) if effect.in_effect => Ok(()),
+            Ok(effect) => Err(format_effect(&effect)),
+            Err(_) => Err(format!("no control node reported the effect of version {version}")),
+        }
     }
 
     pub async fn wait_for_effect(&self, version: Version) -> anyhow::Result<Effect> {

@@ -12,3 +12,6 @@ cannot judge the old lineage's frames, and returning to its view would undo a mu
 `history/new-lineage-silences-lagging-relay.py` expects the speech.
 
 **Test.** `a_headset_of_a_newer_lineage_than_its_cut_off_relay_sounds_an_alarm` in `crates/headset/tests/engine/stored_view.rs`.
+
+**Second fix.** An independent test showed that a headset that had since been moved ignored those reports. It now also takes them
+for channels outside its view.

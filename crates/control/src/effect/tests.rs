@@ -234,9 +234,9 @@ fn a_mute_waits_3_s_for_a_talker_whose_relays_have_restarted() {
             fixture.report_session(1, ANNA, Some((2, 1)));
         } else {
             fixture.advance_ms(1);
-            // Both may still run with their old views, until the listener returns.
+            // The talker may still run with the old view.
             assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA]));
-            fixture.report_session(1, BO, Some((2, 1)));
+            fixture.report_session(1, ANNA, Some((2, 1)));
         }
         assert_eq!(fixture.check_effect(&mut mute), Ok(()));
     }
@@ -318,10 +318,11 @@ fn a_mute_waits_for_a_relay_of_unknown_version_if_its_user_had_another_headset()
 }
 
 #[test]
-fn a_mute_waits_for_a_talker_who_fell_silent_together_with_a_listener() {
+fn a_mute_waits_for_a_talker_who_fell_silent_without_leaving() {
     let mut fixture = Fixture::new();
-    [ANNA, BO].into_iter().for_each(|user| fixture.report_silence(user));
+    fixture.report_silence(ANNA);
     let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+    fixture.report_session(1, BO, Some((2, 1)));
     fixture.advance_ms(60_000);
     assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA]));
     fixture.report_session(1, ANNA, Some((2, 2)));
@@ -363,18 +364,6 @@ fn a_drain_waits_for_its_own_relay_only() {
 }
 
 #[test]
-fn one_silent_headset_delays_no_change_that_its_crew_has_applied() {
-    for operation in [Operation::mute_user("Anna"), Operation::leave_channel("Anna", "Crane")] {
-        let mut fixture = Fixture::new();
-        fixture.report_silence(ANNA);
-        let mut tracker = fixture.apply_change(operation);
-        fixture.report_session(1, BO, Some((2, 1)));
-        fixture.advance_ms(300);
-        assert_eq!(fixture.check_effect(&mut tracker), Ok(()));
-    }
-}
-
-#[test]
 fn silent_headsets_delay_a_restore_and_a_mute_at_a_restarted_control_node() {
     let mut fixture = Fixture::new();
     fixture.evidence = Evidence::default();
@@ -396,4 +385,16 @@ fn the_sessions_of_a_removed_relay_delay_no_change() {
     fixture.report_session(2, BO, Some((3, 1)));
     fixture.advance_ms(300);
     assert_eq!(fixture.check_effect(&mut mute), Ok(()));
+}
+
+#[test]
+fn a_mute_waits_for_two_silent_headsets_whose_route_an_earlier_change_has_ended() {
+    for user in ["Anna", "Bo"] {
+        let mut fixture = Fixture::new();
+        [ANNA, BO].into_iter().for_each(|user| fixture.report_silence(user));
+        fixture.apply_change(Operation::leave_channel(user, "Crane"));
+        let mut mute = fixture.apply_change(Operation::mute_user("Anna"));
+        fixture.advance_ms(60_000);
+        assert_eq!(fixture.check_effect(&mut mute), Err(vec![ANNA]), "{user}");
+    }
 }

@@ -31,8 +31,8 @@ pub struct TrackedHeadset {
 /// Its cost depends on the headsets that the change affects, and on the number of relays.
 pub struct EffectTracker {
     revision: Revision,
-    /// The routes that the change replaces; `None` for a restore, which may have ended any route.
-    before: Option<Snapshot>,
+    /// A restore may have ended any right.
+    is_restore: bool,
     /// The revision before a change that ends a right. A headset that this change does not affect
     /// may still hold that user's frames from before an earlier move of either of them.
     previous_revision: Option<Revision>,
@@ -138,7 +138,7 @@ impl EffectTracker {
                 }
             })),
             revision: after.revision,
-            before: Some(before.clone()),
+            is_restore: false,
             previous_revision: (!restricted.is_empty()).then_some(before.revision),
             topology: after.topology.clone(),
             headsets,
@@ -162,7 +162,7 @@ impl EffectTracker {
         before.revision = Revision::default();
         let mut tracker = Self::new(&before, restored, &Change::default(), evidence);
         (tracker.has_unknown_headsets, tracker.previous_revision) = (true, Some(restored.revision));
-        tracker.before = None;
+        tracker.is_restore = true;
         tracker
     }
 
@@ -221,7 +221,6 @@ impl EffectTracker {
                         <= headset().and_then(|headset| headset.stored.get_settled(now))
             });
         let unreachable_sites = evidence.collect_unreachable_sites(topology);
-        let stale_pair_members = self.collect_stale_pair_members(evidence);
         let mut may_hold_old_frames = settled < self.previous_revision;
         for tracked in self.headsets.values_mut() {
             let headset = evidence.get_headset((tracked.user.id, tracked.headset));
@@ -236,6 +235,13 @@ impl EffectTracker {
                     // Its relay may return with an older disk.
                     Contact::CutOff => needs_view || !has_stored,
                     Contact::Moved if needs_view && !is_enforced_by_headsets => true,
+                    // Any relay may return with an older disk, and only the headset's view stops it then.
+                    _ if (!has_stored || self.is_restore)
+                        && !tracked.is_revoked
+                        && headset.is_some_and(|headset| headset.may_be_running) =>
+                    {
+                        true
+                    }
                     // The headset may have been switched on after its site was cut off.
                     Contact::Moved | Contact::None => {
                         let is_home =
@@ -243,10 +249,7 @@ impl EffectTracker {
                         needs_view && unreachable_sites.iter().any(is_home)
                     }
                 };
-            tracked.is_lagging = (may_play && !has_applied)
-                || !(is_on_all_relays || has_stored)
-                || (!has_stored || self.before.is_none())
-                    && stale_pair_members.contains(&(tracked.user.id, tracked.headset));
+            tracked.is_lagging = (may_play && !has_applied) || !(is_on_all_relays || has_stored);
             // A headset that no relay hears may still receive, even if none has heard it since this node started.
             may_hold_old_frames |= !has_applied
                 && evidence
@@ -260,37 +263,6 @@ impl EffectTracker {
                 .iter_lagging_relays(evidence, topology)
                 .any(|relay| self.drained_relays.contains(&relay.id))
             && (is_enforced_by_relays || is_enforced_by_headsets)
-    }
-
-    /// Returns the headsets that may run with their old views, and had a route to or from another
-    /// such headset. A relay that returns with an older disk would carry it, and neither view stops it.
-    fn collect_stale_pair_members(&self, evidence: &Evidence) -> BTreeSet<HeadsetKey> {
-        let stale = self.headsets.iter().filter(|(key, tracked)| {
-            evidence.get_headset(**key).is_some_and(|headset| {
-                headset.may_be_running
-                    && !tracked.is_revoked
-                    && headset.applied < Some(tracked.view_revision)
-            })
-        });
-        let mut keys = BTreeSet::from_iter(stale.map(|(key, _)| *key));
-        let Some(before) = &self.before else {
-            return if keys.len() > 1 { keys } else { BTreeSet::new() };
-        };
-        let get_user = |(owner, _): &HeadsetKey| before.users.get(&before.get_acting_user(*owner));
-        // For each channel, its listeners and its talkers among `keys`.
-        let mut channels = BTreeMap::<ChannelId, [BTreeSet<UserId>; 2]>::new();
-        for user in keys.iter().filter_map(get_user) {
-            for id in before.collect_heard_channels(user) {
-                let [listeners, talkers] = channels.entry(id).or_default();
-                listeners.insert(user.id);
-                talkers.extend(before.get_speak_right(user.id, id).map(|_| user.id));
-            }
-        }
-        channels.retain(|_, [listeners, talkers]| listeners.len() > 1 && !talkers.is_empty());
-        let users =
-            BTreeSet::from_iter(channels.into_values().flat_map(|[listeners, _]| listeners));
-        keys.retain(|key| get_user(key).is_some_and(|user| users.contains(&user.id)));
-        keys
     }
 
     /// Reflects the last call of [`Self::check_effect`].

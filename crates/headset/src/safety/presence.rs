@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quayvox_protocol::access::{MemberHeadset, Reachability};
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{ChannelId, UserId, View};
+use quayvox_routing::{ChannelId, Revision, UserId, View};
 
 use super::MemberRecord;
 use crate::connection::Connections;
@@ -22,6 +22,8 @@ pub(crate) struct Presence {
     reports: BTreeMap<(ConnectionId, ChannelId), Reachability>,
     /// The primary's latest report for each channel of the view.
     current: BTreeMap<ChannelId, Reachability>,
+    /// The primary is cut off on an older lineage, in which the channels may differ from the view's.
+    has_older_lineage: bool,
     /// Unacknowledged members who are unreachable or have a device fault, in the safety-critical
     /// channels that are too large for supervision.
     pub dropped_members: BTreeSet<DroppedMember>,
@@ -60,7 +62,7 @@ impl Presence {
     }
 
     pub fn is_partitioned(&self) -> bool {
-        self.current.values().any(|report| report.is_partitioned)
+        self.has_older_lineage || self.current.values().any(|report| report.is_partitioned)
     }
 
     pub fn iter_reports(&self) -> impl Iterator<Item = &Reachability> {
@@ -84,6 +86,15 @@ impl Presence {
         let channels = view.channels.iter().chain(&view.call);
         self.current.retain(|id, _| channels.clone().any(|channel| channel.id == *id));
         let primary = connections.get_primary().map(|primary| primary.connection);
+        self.has_older_lineage = self.reports.iter().any(|((connection, channel), report)| {
+            Some(*connection) == primary
+                && report.is_partitioned
+                && !channel.is_call()
+                && view.get_channel(*channel).is_none()
+                && report.revision.is_some_and(|revision| {
+                    Revision::from(revision).lineage < view.revision.lineage
+                })
+        });
         let mut dropped = Vec::new();
         for channel in channels {
             let report = primary.and_then(|primary| self.reports.get(&(primary, channel.id)));
@@ -120,7 +131,8 @@ fn iter_dropped_members<'a>(
         let has_lost_earpiece = previous.hearing_faulty_members.contains(id)
             && current.faulty_members.contains(id)
             && !current.hearing_faulty_members.contains(id);
-        has_lost_earpiece || !current.is_present(**id)
+        (has_lost_earpiece || !current.is_present(**id))
+            && !previous.multi_headset_members.contains(id)
     });
     let has_no_named_headset =
         |id: &&u32| previous.online_headsets.iter().all(|headset| headset.user != **id);
@@ -129,7 +141,9 @@ fn iter_dropped_members<'a>(
         .chain(worsened)
         .filter(has_no_named_headset)
         .map(|id| (UserId(*id), None));
-    let headsets = (previous.online_headsets.iter())
+    let worsened_headsets = (previous.hearing_faulty_headsets.iter())
+        .filter(|headset| !current.hearing_faulty_headsets.contains(headset));
+    let headsets = (previous.online_headsets.iter().chain(worsened_headsets))
         .filter(|headset| current.offline_headsets.contains(headset))
         .map(|headset| (UserId(headset.user), Some(headset.device_tag as u8)));
     users.chain(headsets)

@@ -3,8 +3,8 @@
 use quayvox_control::EffectTracker;
 use quayvox_headset::{Cue, TalkMode};
 use quayvox_protocol::storage::DiskState;
-use quayvox_routing::Operation;
-use quayvox_routing::operation::{RevokeHeadset, UpdateChannel};
+use quayvox_routing::operation::{RevokeHeadset, SignOut, UpdateChannel};
+use quayvox_routing::{NodeId, Operation};
 
 use crate::supervision::take_backup;
 use crate::testbed::*;
@@ -114,18 +114,24 @@ fn a_lagging_standby_carries_a_move_once_the_other_relay_has_crashed() {
 
 #[test]
 fn a_headset_of_a_newer_lineage_than_its_cut_off_relay_sounds_an_alarm() {
-    let mut testbed = Testbed::start(2);
-    testbed.lagging_relay = Some(0);
-    testbed.control.submit(testbed.now, take_backup(&testbed));
-    testbed.advance_millis(6000);
-    testbed.kill_relay(1);
-    testbed.advance_millis(2000);
-    assert_eq!(testbed.find_listeners(TALKER), [0; 0]);
-    assert_eq!(testbed.get_alarms(TALKER), [Cue::MembersUnreachable]);
-    testbed.lagging_relay = None;
-    testbed.advance_millis(5000);
-    assert_eq!(testbed.get_alarms(TALKER), []);
-    assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+    for is_moved in [false, true] {
+        let mut testbed = Testbed::start(2);
+        testbed.lagging_relay = Some(0);
+        testbed.control.submit(testbed.now, take_backup(&testbed));
+        testbed.advance_millis(6000);
+        if is_moved {
+            let moves = ["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "yard"));
+            testbed.apply_change([Operation::add_channel("yard")].into_iter().chain(moves));
+        }
+        testbed.kill_relay(1);
+        testbed.advance_millis(2000);
+        assert_eq!(testbed.find_listeners(TALKER), [0; 0]);
+        assert_eq!(testbed.get_alarms(TALKER), [Cue::MembersUnreachable]);
+        testbed.lagging_relay = None;
+        testbed.advance_millis(5000);
+        assert_eq!(testbed.get_alarms(TALKER), []);
+        assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+    }
 }
 
 #[test]
@@ -144,4 +150,39 @@ fn a_relay_with_a_forked_version_applies_later_changes_and_still_reports_the_for
         assert_eq!(status.revision, Some(testbed.control.get_state().snapshot.revision));
         assert!(status.has_detected_fork);
     }
+}
+
+#[test]
+fn a_pooled_devices_old_timeout_does_not_hide_its_session_under_a_new_holder() {
+    let mut testbed = Testbed::start(1);
+    testbed.add_badge_user("anna", "crew");
+    let device = testbed.add_pooled_device("unit");
+    testbed.clients[device].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+    testbed.advance_millis(1000);
+    testbed.set_link_state(device, LinkState::Down);
+    testbed.advance_millis(16_000);
+    testbed.apply_change([SignOut { device: "unit".into() }.into()]);
+    testbed.restart_client(device);
+    testbed.advance_millis(3000);
+    let id = testbed.control.get_state().snapshot.find_user("unit").unwrap().id;
+    testbed.close_control_connections();
+    for _ in 0..100 {
+        testbed.advance_millis(50);
+        assert_eq!(testbed.control.capture_evidence().iter_possible_headsets(id).count(), 1);
+    }
+    let evidence = testbed.control.capture_evidence();
+    assert!((2..=3).all(|relay| evidence.is_reachable(NodeId(relay))));
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_headset_that_was_off_at_its_revocation_stays_out_of_a_relay_on_an_old_disk() {
+    let mut testbed = Testbed::start(2);
+    let old_disk = testbed.relay_disks[0].clone();
+    testbed.set_link_state(TALKER, LinkState::Down);
+    testbed.apply_change([RevokeHeadset { user: "user-0".into(), headset: 1 }.into()]);
+    reboot_alone(&mut testbed, old_disk);
+    testbed.restart_client(TALKER);
+    testbed.advance_millis(10_000);
+    assert!(testbed.find_listeners(TALKER).is_empty(), "known issue: the revoked headset is heard");
 }

@@ -788,3 +788,26 @@ fn an_emergency_that_cuts_a_burst_gives_each_listener_the_siren_or_the_member_al
         assert_eq!(list_lost_members(&testbed, DRIVER), [""; 0]);
     }
 }
+
+#[test]
+fn a_faulty_one_of_two_headsets_over_the_limit_alarms_again_for_a_cut_but_not_a_power_off() {
+    let lost_counts = [true, false].map(|is_cut| {
+        let mut testbed = start_burst(35, 0);
+        testbed.add_second_headset(DRIVER);
+        if !is_cut {
+            power_off(&mut testbed, 35);
+        }
+        let faults = DeviceFaults { is_microphone_lost: true, ..DeviceFaults::default() };
+        testbed.clients[DRIVER].engine.set_device_faults(testbed.now, faults);
+        testbed.advance_millis(5000);
+        assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
+        testbed.clients[SIGNALLER].engine.acknowledge_alarms();
+        if !is_cut {
+            power_off(&mut testbed, DRIVER);
+        }
+        testbed.set_link_state(DRIVER, LinkState::Down);
+        testbed.advance_millis(2000);
+        list_lost_members(&testbed, SIGNALLER).len()
+    });
+    assert_eq!(lost_counts, [1, 0]);
+}

@@ -152,6 +152,9 @@ pub struct Reachability {
     /// Their other enrolled headsets. One that a relay of version 0.2.0 may serve is in neither list.
     #[prost(message, repeated, tag = "14")]
     pub offline_headsets: Vec<MemberHeadset>,
+    /// Those of `offline_headsets` that are reachable, and whose earpiece works.
+    #[prost(message, repeated, tag = "15")]
+    pub hearing_faulty_headsets: Vec<MemberHeadset>,
 }
 
 /// One headset of a user, as its streams identify it.

@@ -114,6 +114,9 @@ pub struct Presence {
     /// The headsets that make the users in `reachable` so, in ascending order. Version 0.2.0 omits them.
     #[prost(message, repeated, tag = "7")]
     pub headsets: Vec<MemberHeadset>,
+    /// Like `headsets`, for those with `Availability::ListenOnly`.
+    #[prost(message, repeated, tag = "8")]
+    pub listen_only_headsets: Vec<MemberHeadset>,
 }
 
 impl Presence {

@@ -195,12 +195,16 @@ impl Coordinator {
         let hearing_faulty_members = list_members(&[Availability::ListenOnly]);
 
         let (mut online_headsets, mut offline_headsets) = (Vec::new(), Vec::new());
+        let mut hearing_faulty_headsets = Vec::new();
         for user in multi_headset_members.iter().map(|id| &snapshot.users[&UserId(*id)]) {
             for tag in snapshot.iter_headsets(user).map(|headset| get_device_tag(user, headset)) {
                 let headset = MemberHeadset { user: user.id.0, device_tag: tag.into() };
-                match self.is_headset_online(user.id, tag) {
-                    Some(true) => online_headsets.push(headset),
-                    Some(false) => offline_headsets.push(headset),
+                match self.find_headset_availability(user.id, tag) {
+                    Some(Availability::Reachable) => online_headsets.push(headset),
+                    Some(availability) => {
+                        offline_headsets.push(headset);
+                        hearing_faulty_headsets.extend(availability.can_hear().then_some(headset));
+                    }
                     None => {}
                 }
             }
@@ -218,6 +222,7 @@ impl Coordinator {
             hearing_faulty_members,
             online_headsets,
             offline_headsets,
+            hearing_faulty_headsets,
             ..Reachability::default()
         };
 
@@ -245,7 +250,8 @@ impl Coordinator {
             };
             if sent.as_ref() != Some(&reachability) {
                 let previous = sent.replace(reachability.clone()).unwrap_or_default();
-                reachability.revision = revision;
+                reachability.revision =
+                    revision.or(has_newer_lineage.then(|| snapshot.revision.into()));
                 reachability.names = (reachability.iter_present_members())
                     .filter(|id| !previous.is_present(*id))
                     .filter_map(|id| Some((id, snapshot.users.get(&UserId(id))?.name.to_string())))

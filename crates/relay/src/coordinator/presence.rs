@@ -24,14 +24,14 @@ const MESH_BATCH_DELAY: Duration = Duration::from_millis(2);
 const SITE_BATCH_DELAY: Duration = Duration::from_millis(100);
 const SITE_BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(6);
 
-/// The device tags of a user's headsets with `Availability::Reachable`.
-type DeviceTags = SmallVec<[u8; 8]>;
+/// The device tag and the availability of each of a user's headsets that can hear.
+type HearingHeadsets = SmallVec<[(u8, Availability); 4]>;
 
 pub(super) struct Attachment {
     /// A relay of this site, or the ingress that represents a remote site.
     pub node: NodeId,
     pub availability: Availability,
-    device_tags: DeviceTags,
+    headsets: HearingHeadsets,
 }
 
 impl Attachment {
@@ -60,22 +60,39 @@ fn get_session_availability(session: &AttachedSession, is_supervised: bool) -> A
 /// `users` is in ascending order, and has `None` for a detached user.
 fn build_presence(
     is_complete: bool,
-    users: &[(UserId, Option<(Availability, DeviceTags)>)],
+    users: &[(UserId, Option<(Availability, HearingHeadsets)>)],
 ) -> TrunkMessage {
     let states = users.iter().map(|(user, state)| (*user, state.as_ref().map(|state| state.0)));
     let mut presence = Presence::new(is_complete, states);
     for (user, state) in users {
-        let tags = state.iter().flat_map(|(_, tags)| tags);
-        let headsets = tags.map(|tag| MemberHeadset { user: user.0, device_tag: (*tag).into() });
-        presence.headsets.extend(headsets);
+        for &(tag, availability) in state.iter().flat_map(|(_, headsets)| headsets) {
+            let list = match availability {
+                Availability::Reachable => &mut presence.headsets,
+                _ => &mut presence.listen_only_headsets,
+            };
+            list.push(MemberHeadset { user: user.0, device_tag: tag.into() });
+        }
     }
     TrunkMessage::Presence(presence)
+}
+
+fn collect_headsets(presence: &Presence, user: UserId) -> HearingHeadsets {
+    let mut headsets = HearingHeadsets::new();
+    for (list, availability) in [
+        (&presence.headsets, Availability::Reachable),
+        (&presence.listen_only_headsets, Availability::ListenOnly),
+    ] {
+        let start = list.partition_point(|headset| headset.user < user.0);
+        let own = list[start..].iter().take_while(|headset| headset.user == user.0);
+        headsets.extend(own.map(|headset| (headset.device_tag as u8, availability)));
+    }
+    headsets
 }
 
 /// What has been announced in one scope.
 #[derive(Default)]
 struct Announcement {
-    users: BTreeMap<UserId, (Availability, DeviceTags)>,
+    users: BTreeMap<UserId, (Availability, HearingHeadsets)>,
     dirty_users: BTreeSet<UserId>,
 }
 
@@ -105,14 +122,14 @@ impl PresenceTable {
         &mut self,
         user: UserId,
         node: NodeId,
-        state: Option<(Availability, DeviceTags)>,
+        state: Option<(Availability, HearingHeadsets)>,
     ) {
         let attachments = self.attachments.entry(user).or_default();
         attachments.retain(|attachment| attachment.node != node);
-        attachments.extend(state.map(|(availability, device_tags)| Attachment {
+        attachments.extend(state.map(|(availability, headsets)| Attachment {
             node,
             availability,
-            device_tags,
+            headsets,
         }));
         if attachments.is_empty() {
             self.attachments.remove(&user);
@@ -130,16 +147,16 @@ impl Coordinator {
         let is_supervised = self.snapshot.as_ref().zip(record).is_some_and(|(snapshot, user)| {
             snapshot.iter_user_channels(user).any(|channel| channel.safety_critical)
         });
-        let (mut availability, mut device_tags) = (None, DeviceTags::new());
+        let (mut availability, mut headsets) = (None, HearingHeadsets::new());
         for session in sessions.filter(|session| session.user == user) {
             let state = get_session_availability(session, is_supervised);
             availability = availability.max(Some(state));
-            if let Some(record) = record.filter(|_| state == Availability::Reachable) {
-                device_tags.push(get_device_tag(record, (session.subject, session.headset)));
+            if let Some(record) = record.filter(|_| state.can_hear()) {
+                headsets.push((get_device_tag(record, (session.subject, session.headset)), state));
             }
         }
         self.activate_spare(now);
-        let state = availability.zip(Some(device_tags));
+        let state = availability.zip(Some(headsets));
         self.record_attachment(now, user, self.config.node, state, true);
         self.presence.announcements[Scope::Mesh as usize].dirty_users.insert(user);
         self.timers.schedule(Timer::MeshPresence, now + MESH_BATCH_DELAY);
@@ -165,11 +182,8 @@ impl Coordinator {
         if peer.has_presence {
             let is_on_site = peer.scope == Some(Scope::Mesh);
             for (user, availability) in presence.iter_users() {
-                let start = presence.headsets.partition_point(|headset| headset.user < user.0);
-                let headsets =
-                    presence.headsets[start..].iter().take_while(|headset| headset.user == user.0);
-                let device_tags = headsets.map(|headset| headset.device_tag as u8).collect();
-                let state = availability.zip(Some(device_tags));
+                let headsets = collect_headsets(presence, user);
+                let state = availability.zip(Some(headsets));
                 self.record_attachment(now, user, node, state, is_on_site);
             }
         }
@@ -195,10 +209,10 @@ impl Coordinator {
         now: LocalTime,
         user: UserId,
         node: NodeId,
-        state: Option<(Availability, DeviceTags)>,
+        state: Option<(Availability, HearingHeadsets)>,
         is_on_site: bool,
     ) {
-        for device_tag in state.iter().flat_map(|(_, device_tags)| device_tags) {
+        for (device_tag, _) in state.iter().flat_map(|(_, headsets)| headsets) {
             self.sessions.timed_out.remove(&(user, *device_tag));
         }
         self.presence.set_attachment(user, node, state);
@@ -239,14 +253,14 @@ impl Coordinator {
     pub(super) fn announce_presence(&mut self, scope: Scope) {
         let mut changes = Vec::new();
         for user in std::mem::take(&mut self.presence.announcements[scope as usize].dirty_users) {
-            let mut device_tags = DeviceTags::from_iter(
+            let mut headsets = HearingHeadsets::from_iter(
                 (self.iter_attachments(user, Some(scope)))
-                    .filter(|(_, availability)| *availability == Availability::Reachable)
-                    .flat_map(|(attachment, _)| attachment.device_tags.iter().copied()),
+                    .filter(|(_, availability)| availability.can_hear())
+                    .flat_map(|(attachment, _)| attachment.headsets.iter().copied()),
             );
-            device_tags.sort_unstable();
-            device_tags.dedup();
-            let state = self.compute_presence(user, scope).zip(Some(device_tags));
+            headsets.sort_unstable();
+            headsets.dedup();
+            let state = self.compute_presence(user, scope).zip(Some(headsets));
             let users = &mut self.presence.announcements[scope as usize].users;
             let previous = match state.clone() {
                 Some(state) => users.insert(user, state),
@@ -277,20 +291,22 @@ impl Coordinator {
         self.iter_attachments(user, Some(scope)).map(|(_, availability)| availability).max()
     }
 
-    /// Returns whether a headset of `user` is reachable, and has no fault; `None` if a relay that
-    /// names no headsets may serve it.
-    pub(super) fn is_headset_online(&self, user: UserId, device_tag: u8) -> Option<bool> {
-        let mut is_online = Some(false);
-        for (attachment, availability) in self.iter_attachments(user, None) {
-            if availability != Availability::Reachable {
-                continue;
-            } else if attachment.device_tags.contains(&device_tag) {
-                return Some(true);
-            } else if attachment.device_tags.is_empty() {
-                is_online = None;
-            }
+    /// Returns the availability of a headset of `user`, which is `Unreachable` unless it can hear;
+    /// `None` if only a relay that names no headsets may serve it.
+    pub(super) fn find_headset_availability(
+        &self,
+        user: UserId,
+        device_tag: u8,
+    ) -> Option<Availability> {
+        let (mut best, mut is_known) = (None, true);
+        for (attachment, _) in
+            self.iter_attachments(user, None).filter(|(_, state)| state.can_hear())
+        {
+            let own = attachment.headsets.iter().filter(|(tag, _)| *tag == device_tag);
+            best = best.max(own.map(|(_, availability)| *availability).max());
+            is_known &= !attachment.headsets.is_empty();
         }
-        is_online
+        best.or(is_known.then_some(Availability::Unreachable))
     }
 
     /// Yields the attachments of `user` that are announced in `scope`, or all if that is `None`.

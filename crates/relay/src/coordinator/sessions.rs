@@ -203,6 +203,10 @@ impl Coordinator {
         } else if self.sessions.by_connection.len() >= MAX_SESSION_COUNT {
             return Err(RefusalReason::Overloaded);
         }
+        // A pooled device may have timed out under another holder.
+        self.sessions
+            .timed_out
+            .retain(|_, report| (report.user, report.headset) != (user.0, headset.0));
         let replaced_connection = self.sessions.find_connection(user, headset);
         let replaces_live_session = replaced_connection.is_some_and(|replaced| {
             let state = self.sessions.by_connection[&replaced].state;

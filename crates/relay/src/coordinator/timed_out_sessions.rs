@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use quayvox_protocol::access::get_device_tag;
 use quayvox_protocol::distribution::{RelayToControl, SessionReport, SessionReports};
 use quayvox_protocol::transport::ConnectionId;
+use quayvox_protocol::trunk::Availability;
 use quayvox_routing::UserId;
 
 use super::Coordinator;
@@ -19,7 +20,7 @@ impl Coordinator {
         let user = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&session.user));
         let Some(user) = user else { return };
         let device_tag = get_device_tag(user, (session.subject, session.headset));
-        if self.is_headset_online(user.id, device_tag) == Some(false) {
+        if self.find_headset_availability(user.id, device_tag) == Some(Availability::Unreachable) {
             let report = SessionReport {
                 user: session.subject.0,
                 headset: session.headset.0,

@@ -282,6 +282,10 @@ impl Testbed {
         self.relays[index] = Some(Relay::new(config, disk, seed, self.now));
     }
 
+    pub fn close_control_connections(&mut self) {
+        self.disconnect_host(Host::Control);
+    }
+
     pub fn kill_relay(&mut self, index: usize) {
         self.relays[index] = None;
         self.disconnect_host(Host::Relay(index));

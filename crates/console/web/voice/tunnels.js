@@ -15,6 +15,11 @@ const CONFIRMATION_LIFETIME_MS = 3000;
 const MIN_RETRY_DELAY_MS = 500;
 const MAX_RETRY_DELAY_MS = 60_000;
 const FAILURE_WINDOW_MS = 300_000;
+/** The longest pause between handshakes while no relay answers. With more attempts, Chromium's delay exceeds it. */
+const MAX_OUTAGE_DELAY_MS = 8000;
+/** Chromium's delay after one failure. It doubles with each further one. */
+const MIN_BROWSER_DELAY_MS = 10;
+const MAX_DIAL_COUNT = 2;
 
 /** @typedef {{address: string, is_reachable: boolean, certificate_hashes: string[]}} Relay */
 
@@ -28,9 +33,15 @@ class Backoff {
     this.#failureTimes = [now, ...this.#failureTimes.filter((time) => now - time < FAILURE_WINDOW_MS)];
   }
 
-  hasElapsed() {
-    const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** (this.#failureTimes.length - 1), MAX_RETRY_DELAY_MS);
+  hasElapsed(maxDelayMs = MAX_RETRY_DELAY_MS) {
+    const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** (this.#failureTimes.length - 1), maxDelayMs);
     return performance.now() >= (this.#failureTimes[0] ?? -Infinity) + delayMs;
+  }
+
+  /** Like `hasElapsed`, but Chromium's own delay counts towards `MAX_OUTAGE_DELAY_MS`. */
+  hasOutageDelayElapsed() {
+    const browserDelayMs = MIN_BROWSER_DELAY_MS * 2 ** (this.#failureTimes.length - 1);
+    return this.hasElapsed(Math.max(MAX_OUTAGE_DELAY_MS - browserDelayMs, MIN_RETRY_DELAY_MS));
   }
 }
 
@@ -41,6 +52,7 @@ class Tunnel {
   confirmedAt = -Infinity;
   backoff = new Backoff();
   isDialling = false;
+  dialledAt = 0;
   /** @type {{transport: WebTransport, writer: WritableStreamDefaultWriter} | undefined} */
   #session;
   /** @type {Uint8Array[]} Sent once a session opens. */
@@ -67,6 +79,14 @@ class Tunnel {
       this.#session.writer.write(fragment).catch(() => {});
   }
 
+  isConfirmed() {
+    return performance.now() - this.confirmedAt <= CONFIRMATION_LIFETIME_MS;
+  }
+
+  isAwaited() {
+    return this.#unansweredSince < Infinity;
+  }
+
   needsSession() {
     return (
       !this.isDialling && (!this.#session || performance.now() - this.#unansweredSince > SILENCE_TIMEOUT_MS)
@@ -75,7 +95,7 @@ class Tunnel {
 
   /** The previous session carries datagrams until the new one is open. */
   async openSession() {
-    this.isDialling = true;
+    [this.isDialling, this.dialledAt] = [true, performance.now()];
     try {
       const transport = new WebTransport(`https://${this.#address}${TUNNEL_PATH}`, {
         serverCertificateHashes: this.hashes,
@@ -90,6 +110,7 @@ class Tunnel {
         outgoingMaxBufferedDatagrams: DATAGRAM_BUFFER_COUNT,
         outgoingMaxAge: MAX_DATAGRAM_AGE_MS,
       });
+      this.backoff = new Backoff();
       this.#session?.transport.close();
       this.#session = { transport, writer: (datagrams.writable ?? datagrams.createWritable()).getWriter() };
       this.#unansweredSince = Infinity;
@@ -118,6 +139,10 @@ export class Tunnels {
   #tunnels = new Map();
   #backoff = new Backoff();
   #isDiallingUnconfirmed = false;
+  #confirmedDialCount = 0;
+  #receivedAt = -Infinity;
+  /** A confirmed relay's handshake has failed, and no relay has sent anything since it started. */
+  #isOutage = false;
   #handleFragment;
   #requestRelays;
 
@@ -126,7 +151,10 @@ export class Tunnels {
    * @param {() => void} requestRelays Asks for a call of `updateRelays`.
    */
   constructor(handleFragment, requestRelays) {
-    this.#handleFragment = handleFragment;
+    this.#handleFragment = (/** @type {string} */ address, /** @type {Uint8Array} */ fragment) => {
+      [this.#receivedAt, this.#isOutage] = [performance.now(), false];
+      handleFragment(address, fragment);
+    };
     this.#requestRelays = requestRelays;
   }
 
@@ -155,17 +183,34 @@ export class Tunnels {
     tunnel?.sendFragment(fragment);
     if (tunnel && !tunnel.needsSession()) return;
     this.#requestRelays();
-    if (tunnel?.hashes.length && tunnel.backoff.hasElapsed()) this.#dialRelay(tunnel);
+    if (!tunnel?.hashes.length) return;
+    if (this.#isOutage) this.#dialNextRelay();
+    else if (tunnel.backoff.hasElapsed()) this.#dialRelay(tunnel);
+  }
+
+  /** Tries one of the relays in use at a time, because each failure doubles Chromium's delay. */
+  #dialNextRelay() {
+    const tunnels = [...this.#tunnels.values()].filter(
+      (tunnel) => tunnel.hashes.length && tunnel.isAwaited(),
+    );
+    if (tunnels.some((tunnel) => tunnel.isDialling) || !this.#backoff.hasOutageDelayElapsed()) return;
+    tunnels.sort((first, second) => first.dialledAt - second.dialledAt);
+    const tunnel = tunnels.find((candidate) => candidate.isConfirmed()) ?? tunnels[0];
+    if (tunnel) this.#dialRelay(tunnel);
   }
 
   /** @param {Tunnel} tunnel */
   async #dialRelay(tunnel) {
-    const isUnconfirmed = performance.now() - tunnel.confirmedAt > CONFIRMATION_LIFETIME_MS;
+    const isUnconfirmed = !tunnel.isConfirmed();
     if (isUnconfirmed && (this.#isDiallingUnconfirmed || !this.#backoff.hasElapsed())) return;
+    if (!isUnconfirmed && this.#confirmedDialCount >= MAX_DIAL_COUNT) return;
     this.#isDiallingUnconfirmed ||= isUnconfirmed;
-    await tunnel
-      .openSession()
-      .catch(() => [tunnel.backoff, this.#backoff].forEach((backoff) => backoff.recordFailure()));
+    this.#confirmedDialCount += Number(!isUnconfirmed);
+    await tunnel.openSession().catch(() => {
+      [tunnel.backoff, this.#backoff].forEach((backoff) => backoff.recordFailure());
+      this.#isOutage ||= !isUnconfirmed && this.#receivedAt < tunnel.dialledAt;
+    });
+    this.#confirmedDialCount -= Number(!isUnconfirmed);
     this.#isDiallingUnconfirmed &&= !isUnconfirmed;
   }
 }

@@ -78,6 +78,9 @@ impl RelaySearch {
         is_congested: bool,
     ) {
         let mut targets: Vec<&Node> = Vec::new();
+        // The silence itself may still raise the congestion level.
+        let needs_second_reply = self.timely_reply_count == 1
+            && (is_congested || self.round_count + 2 >= FAST_ROUND_COUNT);
         for relay in relays {
             let history = self.get_history(relay.id);
             // Only this relay's reply can show that the preferred ones are dead.
@@ -85,7 +88,7 @@ impl RelaySearch {
                 .iter()
                 .any(|other| !self.is_dead(now, other.id) && !self.has_replied(now, other.id));
             if has_undecided_relay
-                || is_congested && self.timely_reply_count == 1
+                || needs_second_reply
                 || now - history.replied_at >= SLOW_INTERVAL / 2
             {
                 targets.push(relay);
@@ -139,7 +142,10 @@ impl RelaySearch {
             && self.round_count >= FAST_ROUND_COUNT
             && now - self.answered_probe_at >= REPLY_LIFETIME
         {
-            (self.round_count, self.next_round_at) = (1, Some(now));
+            self.round_count = 1;
+        }
+        if is_timely && self.round_count == 1 {
+            self.next_round_at = Some(now);
         }
         self.answered_probe_at = self.answered_probe_at.max(sent_at);
         self.link_reply_times[usize::from(reply.token & SECOND_LINK_TOKEN_BIT != 0)] = now;

@@ -1,0 +1,34 @@
+# A fallback to another site took over 1 s
+
+**Found by** simulation over many seeds, and by an independent check of recorded histories.
+
+**Symptom.** At 5% loss, a site's loss cost 1.0 to 1.6 s on idle CPUs, and up to 5.5 s on busy ones.
+
+| Cause, from traces | Fix |
+| --- | --- |
+| Probes of the dead relays used up the request budget, so the new session's pings waited 220 ms or more | The pings that make a session live, or announce it as the primary, are exempt |
+| The second ping waited two round trips | It leaves at once |
+| A talker, or a listener above `Clear`, noticed only at its next regular ping | During speech, 140 ms with no datagram causes a ping, and an unanswered one tests the other relays |
+| Scheduling delay, or an earlier queue, left the link `Congested`, which delayed handshakes by seconds. A starting headset's backoff did the same | The search sends one probe per round then. Two timely replies override the level, until a handshake with a relay that answers times out |
+| The first line probe waited 400 to 500 ms even after a reply had excluded an outage | 300 to 400 ms |
+| All three probes of a round were lost | Four probes |
+
+Longest silence in 32 simulated seeds:
+
+| Case | Before | After |
+| --- | --- | --- |
+| A site loses both relays | 820 to 1,160 ms, 3 over 1 s | 640 to 780 ms |
+| Drain, then crash | 640 to 1,260 ms | 540 to 820 ms |
+| Safety-critical crews, 1.5 Mbit/s line | 8 over 1 s, worst 1,240 ms | 7 over 1 s, worst 1,260 ms |
+
+**Still open.** On the slow line, 16 first flights of 1,200 bytes take 102 ms, which fills the queue. A flight that is lost then waits three
+inflated round trips, about 400 ms. Starting the second handshake after 450 ms in place of 600 made no clear difference.
+
+Real QUIC needs one more round trip than the simulator's. With 40 ms between sites, 5% loss and a host with more runnable threads than cores,
+the worst listener of a trial had 0.92 to 1.06 s. On a host with four times as many, late probe replies look like a queue on the line, and gaps reach seconds.
+
+**Cost.** A talker on a lossy or contended link sends up to seven pings a second inside its frames. A collapsed cell gets up to two more probes a
+second from each headset.
+
+**Tests.** In `failover`: `earlier_congestion_does_not_delay_a_fallback`, `a_headset_that_started_with_no_relay_finds_the_first_one_within_1_s` and
+`audio_resumes_within_1_s_when_the_relays_of_a_fallback_fail_too`. In the simulator: `a_fallback_takes_at_most_a_second_on_any_seed`.

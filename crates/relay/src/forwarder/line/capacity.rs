@@ -328,8 +328,9 @@ impl CapacityEstimator {
         // A longer route, or more jitter, can look like a short queue. It causes no loss.
         let is_tolerated =
             self.level != LineLevel::Full && latest.queueing_delay <= MAX_TOLERATED_DELAY;
-        // It may have random loss, but its delay does not grow.
-        let may_be_route = !was_full && !is_growing && !latest.has_heavy_loss;
+        // It may have random loss, but its delay varies only by jitter.
+        let may_be_route =
+            !was_full && growth <= 2.0 * latest.allowance.as_secs_f32() && !latest.has_heavy_loss;
         // A trunk that started behind a queue sees only a part of it, so there its loss decides.
         let is_lossy = is_lossy && !may_be_route
             || was_full && self.level != LineLevel::Full && loss.is_some();
@@ -338,7 +339,7 @@ impl CapacityEstimator {
                 || !latest.has_loss_reports
                 || latest.queueing_delay > Deadline::CrossSite.get_max_transit();
         let is_suspected = (self.level == LineLevel::Full
-            || is_growing && now - episode.started_at > YIELD_DELAY && !is_tolerated
+            || is_growing && now - episode.started_at > YIELD_DELAY && !is_tolerated && !may_be_route
             || is_expected)
             && episode.unconfirmed_count < MAX_UNCONFIRMED_COUNT * (1 + 2 * u32::from(is_long_queue(latest)))
             // A longer route does not keep growing.

@@ -182,7 +182,12 @@ impl Connections {
                 .retain(|relay| self.find_session(relay.id).is_none_or(|session| session.is_reset));
             let links =
                 if self.backup.is_some() { &LinkIndex::ALL } else { LinkIndex::First.as_slice() };
-            self.search.start_round(now, &relays, links, self.link.is_congested());
+            let level = if self.link.is_congested() {
+                CongestionLevel::Congested
+            } else {
+                self.get_plan().level
+            };
+            self.search.start_round(now, &relays, links, level);
         }
         self.handshakes.mark_dead_relays(|node| self.search.is_dead(now, node));
         // A path may pass probes, and drop the larger datagrams of a handshake.

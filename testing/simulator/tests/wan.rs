@@ -136,6 +136,19 @@ fn a_longer_route_with_loss_seldom_sheds() {
     assert!(seeds.len() <= 5, "seeds {seeds:?} shed speech");
 }
 
+#[test]
+fn short_outages_of_a_fast_line_shed_nothing() {
+    let events = [2.0, 2.8, 4.8].map(|at_s| {
+        format!("{{at_s={at_s}, action='set_network', link='wan', loss_percent=100, for_s=0.15}}")
+    });
+    let events = format!("events=[{}]", events.join(","));
+    for seed in ["seed=1", "seed=2", "seed=3"] {
+        let (_, report) =
+            run_limited(&["network.wan.capacity_mbit_s=0", "warm_up_s=1", &events, seed]);
+        assert_eq!(report.shed_bursts.count, 0, "{seed}");
+    }
+}
+
 const FALLBACK: &str = include_str!("../../../scenarios/wan-fallback.toml");
 
 #[test]

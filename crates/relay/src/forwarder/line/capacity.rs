@@ -8,7 +8,7 @@ use quayvox_protocol::time::LocalTime;
 
 use super::meter::RateMeter;
 use super::observer::{LineObserver, MAX_OWN_LOSS, Observation};
-use super::samples::Sample;
+use super::samples::{DeliveryCounts, Sample};
 use crate::worker::{LineLevel, SpeechClass};
 
 /// Speech is shed only once a queue exceeds the jitter allowance by this.
@@ -98,6 +98,7 @@ pub(super) struct CapacityEstimator {
     observer: LineObserver,
     sampled_at: LocalTime,
     outage_ended_at: LocalTime,
+    counts_since_outage: DeliveryCounts,
     episode: Option<Episode>,
     probe: Option<Probe>,
     next_probe_at: LocalTime,
@@ -141,6 +142,9 @@ impl CapacityEstimator {
     /// Returns whether `capacity` was reduced because of a queue, which must now drain.
     pub fn record_sample(&mut self, now: LocalTime, sample: Sample, load: Load) -> bool {
         self.sampled_at = now;
+        if sample.outage_start.is_none() {
+            self.counts_since_outage.add_counts(sample.counts.unwrap_or_default());
+        }
         if let Some(start) = sample.outage_start
             && self.handle_outage(now, start, load)
         {
@@ -151,7 +155,9 @@ impl CapacityEstimator {
         else {
             return false;
         };
-        let is_conclusive = observation.has_heavy_loss && self.level != LineLevel::Clear
+        let is_conclusive = observation.has_heavy_loss
+            && (observation.has_spread_loss || !observation.is_drained())
+            && self.level != LineLevel::Clear
             || self.probe.is_some() && self.was_full(now);
         let is_lossy = observation.lossy_window_count > u32::from(!is_conclusive);
         let is_queued = observation.queueing_delay > observation.allowance
@@ -196,7 +202,9 @@ impl CapacityEstimator {
         }
         let is_repeated =
             start - std::mem::replace(&mut self.outage_ended_at, now) < ACCEPTANCE_DELAY;
-        if !is_repeated || self.level == LineLevel::Clear {
+        let DeliveryCounts { sent, received } = std::mem::take(&mut self.counts_since_outage);
+        let has_recovered = received > 1 && received as f32 > sent as f32 * (1.0 - MAX_OWN_LOSS);
+        if !is_repeated || has_recovered || self.level == LineLevel::Clear {
             self.limit_line(now);
             return false;
         }

@@ -8,6 +8,7 @@ use quayvox_protocol::datagram::estimator::{
 use quayvox_protocol::time::LocalTime;
 
 use super::samples::{DeliveryCounts, Sample};
+use crate::worker::INGRESS_COUNT;
 
 /// `LinkEstimator` has forgotten the earlier rate after this many samples, this far apart.
 const MIN_SAMPLE_COUNT: u32 = 4;
@@ -44,6 +45,8 @@ pub(super) struct Observation {
     pub lossy_window_count: u32,
     /// The loss since the observation started exceeds `MAX_RANDOM_LOSS` by more than chance.
     pub has_heavy_loss: bool,
+    /// The latest window lost datagrams in more reports than one outage explains.
+    pub has_spread_loss: bool,
     /// The delay rose gradually, as a queue's does and a new route's does not.
     pub has_grown: bool,
     pub has_loss_reports: bool,
@@ -74,6 +77,8 @@ pub(super) struct LineObserver {
     reordered_count: u32,
     window_loss: Option<DatagramCounts>,
     has_earlier_loss: bool,
+    lossy_sample_count: usize,
+    has_spread_loss: bool,
     lossy_window_count: u32,
     loss_reported_at: LocalTime,
 }
@@ -147,6 +152,7 @@ impl LineObserver {
             has_earlier_loss: self.has_earlier_loss,
             lossy_window_count: self.lossy_window_count,
             has_grown: self.rise_count >= MIN_RISE_COUNT && sample.counts.is_some(),
+            has_spread_loss: self.has_spread_loss,
             has_heavy_loss: self.has_heavy_loss(),
             has_loss_reports: sample.counts.is_some()
                 || now - self.loss_reported_at < MIN_LOSS_WINDOW_DURATION,
@@ -198,6 +204,7 @@ impl LineObserver {
         }
         let (started_at, window) = &mut self.loss_window;
         window.add_counts(counts);
+        self.lossy_sample_count += usize::from(counts.sent > counts.received);
         // A lossy line needs more datagrams to show an increase.
         let min_count = MIN_LOSS_WINDOW_COUNT
             + (self.estimator.outbound_loss.get_ratio().min(MAX_OWN_LOSS) * 200.0) as u32;
@@ -209,6 +216,7 @@ impl LineObserver {
             let reordered_count =
                 window.sent as f32 * allowance.div_duration_f32(now - *started_at);
             self.reordered_count = (reordered_count as u32).max(MIN_REORDERED_COUNT);
+            self.has_spread_loss = std::mem::take(&mut self.lossy_sample_count) > INGRESS_COUNT;
             self.total_counts.add_counts(*window);
             self.loss_window = (now, DeliveryCounts::default());
             let is_lossy = self.compute_excess(loss, SUFFICIENT_LOSS) > 0.0;

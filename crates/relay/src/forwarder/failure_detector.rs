@@ -32,7 +32,7 @@ pub(super) struct FailureDetector {
     pub is_peer_stopped: bool,
     pub round_trip: Duration,
     is_receiving: bool,
-    last_received: LocalTime,
+    pub last_received: LocalTime,
     last_heartbeat_sent: LocalTime,
     monitored_since: LocalTime,
     monitored_until: LocalTime,

@@ -383,8 +383,9 @@ impl TrunkTable {
                 self.trunks[*index].is_up()
                     || !(lines.has_headsets(site) || is_line_up && is_limited(*index))
             });
-            // A flooded line takes its trunks down too, and then returns no feedback that limits it.
-            if !is_line_up {
+            // A flood takes a line's trunks down too. The relay that was heard last is most likely to run.
+            if !is_line_up && selected.iter().any(|index| is_limited(*index)) {
+                selected.sort_by_key(|index| Reverse(self.trunks[*index].detector.last_received));
                 selected.truncate(1);
             }
             return selected;

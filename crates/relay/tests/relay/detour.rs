@@ -88,3 +88,17 @@ fn a_relay_that_restarts_off_the_wan_gets_keys_and_presence_through_two_relays()
     assert_eq!(cluster.take_frame_counts(), [0, 10]);
     assert!(cluster.headsets[0].reachability.has_listeners);
 }
+
+#[test]
+fn a_one_way_cut_keeps_the_working_direction_with_either_ingress_dead() {
+    for (own_port, dead_port) in [(1, 3), (1, 4), (2, 3), (2, 4)] {
+        let mut cluster = Cluster::start(2, 2, &[("a", &[own_port]), ("a", &[7 - dead_port])]);
+        cluster.get_host(dead_port).relay = None;
+        cluster.send_frames(0, 100);
+        cluster.is_blocked =
+            |source, destination| source > destination && crosses_cut(source, destination);
+        cluster.take_frame_counts();
+        cluster.send_frames(0, 100);
+        assert_eq!(cluster.take_frame_counts(), [0, 100], "relay {dead_port} is dead");
+    }
+}

@@ -17,12 +17,13 @@ Longest silence in 32 simulated seeds:
 
 | Case | Before | After |
 | --- | --- | --- |
-| A site loses both relays | 820 to 1,160 ms, 3 over 1 s | 640 to 780 ms |
-| Drain, then crash | 640 to 1,260 ms | 540 to 820 ms |
-| Safety-critical crews, 1.5 Mbit/s line | 8 over 1 s, worst 1,240 ms | 7 over 1 s, worst 1,260 ms |
+| A site loses both relays | 820 to 1,160 ms, 3 over 1 s | 640 to 860 ms |
+| Drain, then crash | 640 to 1,260 ms | 540 to 880 ms; once 1,440 ms, not traced |
+| Safety-critical crews, 1.5 Mbit/s line | 3 over 1 s; 8 with the relay search | 7 to 10 over 1 s, worst 1,500 ms |
 
 **Still open.** On the slow line, 16 first flights of 1,200 bytes take 102 ms, which fills the queue. A flight that is lost then waits three
-inflated round trips, about 400 ms. Starting the second handshake after 450 ms in place of 600 made no clear difference.
+inflated round trips, about 400 ms. Starting the second handshake after 450 ms in place of 600 made no clear difference. Nor did fewer or later
+probes of ordinary headsets; spreading the crews' handshakes made it worse. This case is worse than before the search: the median rose from 820 to about 920 ms.
 
 Real QUIC needs one more round trip than the simulator's. With 40 ms between sites, 5% loss and a host with more runnable threads than cores,
 the worst listener of a trial had 0.92 to 1.06 s. On a host with four times as many, late probe replies look like a queue on the line, and gaps reach seconds.

@@ -17,6 +17,9 @@ kept about 800 datagrams in the sockets for up to 1 s, so priority speech waited
 | Search | 7 | 97.48% |
 | Search and this fix | 0 | 99.81% |
 
+A later change of timing took one seed to 99.14%. Listeners now also send no NACKs while the whole link has been silent for 100 ms and a ping is
+unanswered; the worst of 20 seeds then had 99.71%.
+
 **Cost and limits.** A listener whose overloaded primary then crashes requests frames only from its standby for up to 500 ms. Priority
 speech is still late in about the first 400 ms of a sudden overload, until each listener has had a pong.
 

@@ -58,6 +58,8 @@ const BLIND_ACCELERATION: f32 = 0.8;
 const CLEAR_LOAD_FACTOR: f32 = 4.1;
 /// Speech varies by about this factor, so a line with less spare capacity will soon be full.
 const PEAK_LOAD_FACTOR: f32 = 1.5;
+/// The datagrams that must arrive between two outages to show that the line worked.
+const MIN_RECOVERY_COUNT: u32 = 8;
 /// About two streams. No line is assumed to be slower.
 const MIN_CAPACITY: f32 = 12_000.0;
 
@@ -203,7 +205,8 @@ impl CapacityEstimator {
         let is_repeated =
             start - std::mem::replace(&mut self.outage_ended_at, now) < ACCEPTANCE_DELAY;
         let DeliveryCounts { sent, received } = std::mem::take(&mut self.counts_since_outage);
-        let has_recovered = received > 1 && received as f32 > sent as f32 * (1.0 - MAX_OWN_LOSS);
+        let has_recovered =
+            received >= MIN_RECOVERY_COUNT && received as f32 > sent as f32 * (1.0 - MAX_OWN_LOSS);
         if !is_repeated || has_recovered || self.level == LineLevel::Clear {
             self.limit_line(now);
             return false;
@@ -397,4 +400,47 @@ fn is_long_queue(observation: Observation) -> bool {
 /// Returns this sender's capacity, if a probe has reached `carried_rate`.
 fn compute_share(carried_rate: f32, load: Load) -> f32 {
     (load.admitted + (carried_rate - load.admitted).max(0.0) * SPARE_SHARE).max(MIN_CAPACITY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each report is the time since the previous one and the excess delay in ms, and whether it
+    /// ends an outage.
+    fn compute_level(reports: impl IntoIterator<Item = (u64, u64, bool)>) -> LineLevel {
+        let (mut estimator, mut now) = (CapacityEstimator::default(), LocalTime::MIN_START);
+        for (interval_ms, delay_ms, is_outage) in reports {
+            let outage_start = is_outage.then_some(now);
+            now += Duration::from_millis(interval_ms);
+            estimator.meter.record_bytes(now, 1000);
+            let sample = Sample {
+                sent_at: now,
+                excess_delay: Duration::from_millis(delay_ms),
+                counts: Some(DeliveryCounts { sent: 1, received: 1 }),
+                outage_start,
+            };
+            estimator.record_sample(now, sample, Load { admitted: 50_000.0, offered: 50_000.0 });
+        }
+        estimator.level
+    }
+
+    #[test]
+    fn only_outages_with_no_recovery_between_them_show_a_flood() {
+        let outage = [(400, 0, true)];
+        assert_eq!(compute_level(outage.repeat(2)), LineLevel::Full);
+        assert_eq!(
+            compute_level([&outage[..], &[(20, 0, false); 30], &outage].concat()),
+            LineLevel::Limited
+        );
+    }
+
+    #[test]
+    fn a_lossless_delay_is_a_queue_only_if_it_grew() {
+        for (step_ms, expected) in [(10, LineLevel::Full), (100, LineLevel::Limited)] {
+            let reports = (0..200u64)
+                .map(|index| (20, (index.saturating_sub(100) * step_ms).min(100), false));
+            assert_eq!(compute_level(reports), expected, "steps of {step_ms} ms");
+        }
+    }
 }

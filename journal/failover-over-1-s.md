@@ -28,6 +28,9 @@ probes of ordinary headsets; spreading the crews' handshakes made it worse. This
 Real QUIC needs one more round trip than the simulator's. With 40 ms between sites, 5% loss and a host with more runnable threads than cores,
 the worst listener of a trial had 0.92 to 1.06 s. On a host with four times as many, late probe replies look like a queue on the line, and gaps reach seconds.
 
+Dropping all pacing of a congested link as soon as the site is silent would save about 130 ms there. It was reverted, because the slow line's
+crews then missed 1 s in 9 seeds of 32, against 6.
+
 **Cost.** A talker on a lossy or contended link sends up to seven pings a second inside its frames. A collapsed cell gets up to two more probes a
 second from each headset.
 

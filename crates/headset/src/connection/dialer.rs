@@ -182,12 +182,7 @@ impl Connections {
                 .retain(|relay| self.find_session(relay.id).is_none_or(|session| session.is_reset));
             let links =
                 if self.backup.is_some() { &LinkIndex::ALL } else { LinkIndex::First.as_slice() };
-            let level = if self.link.is_congested() {
-                CongestionLevel::Congested
-            } else {
-                self.get_plan().level
-            };
-            self.search.start_round(now, &relays, links, level);
+            self.search.start_round(now, &relays, links, self.link.is_congested());
         }
         self.handshakes.mark_dead_relays(|node| self.search.is_dead(now, node));
         // A path may pass probes, and drop the larger datagrams of a handshake.
@@ -245,19 +240,18 @@ impl Connections {
     fn get_service(&self, now: LocalTime) -> Service {
         let paths = self.sessions.iter().map(|session| &session.path);
         let silent_paths = paths.filter(|path| path.is_silent(now));
-        let is_link_clear = self.search.is_link_clear(now);
         Service {
-            is_served: self.is_served(now) && !self.is_site_silent(now),
+            is_served: self.is_served(now),
             has_live_session: self.has_live_session(now) && !self.is_site_silent(now),
             is_supervised: self.link.is_supervised,
             is_line_full: self.link.controller.line == LineUse::Full,
             is_standby_deferred: self.has_been_balanced
                 && self.get_primary().is_some_and(|primary| primary.defers_standby),
-            is_collapsed: self.link.is_collapsed() && !is_link_clear,
-            is_cell_clear: self.cell_sensor.is_clear(now) || is_link_clear,
+            is_collapsed: self.link.is_collapsed(),
+            is_cell_clear: self.cell_sensor.is_clear(now) || self.search.is_link_clear(now),
             link_silence: now - self.link.datagram_at,
             is_contended: self.get_plan().level > CongestionLevel::Clear,
-            is_congested: self.link.is_congested() && !is_link_clear,
+            is_congested: self.link.is_congested(),
             silence: silent_paths.map(|path| path.get_unanswered_duration(now)).max(),
             last_pong_at: self.last_pong_at,
         }

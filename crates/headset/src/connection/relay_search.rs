@@ -10,8 +10,6 @@ use quayvox_protocol::machine::Transmit;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Node, NodeId};
 
-use crate::repair::CongestionLevel;
-
 /// Set in this search's tokens, and clear in those of the `LineSensor`.
 pub(super) const SEARCH_TOKEN_BIT: u32 = 2;
 const SECOND_LINK_TOKEN_BIT: u32 = 4;
@@ -71,45 +69,36 @@ impl RelaySearch {
     }
 
     /// Probes `relays`, in order of preference, up to the first that is expected to attach.
-    /// While `level` shows congestion, and no reply contradicts that, a round has only one probe.
+    /// While the link `is_congested`, and no reply contradicts that, a round has only one probe.
     pub fn start_round(
         &mut self,
         now: LocalTime,
         relays: &[&Node],
         links: &[LinkIndex],
-        level: CongestionLevel,
+        is_congested: bool,
     ) {
         let mut targets: Vec<&Node> = Vec::new();
-        let needs_second_reply = self.timely_reply_count == 1 && level > CongestionLevel::Clear;
         for relay in relays {
             let history = self.get_history(relay.id);
             // Only this relay's reply can show that the preferred ones are dead.
             let has_undecided_relay = targets
                 .iter()
                 .any(|other| !self.is_dead(now, other.id) && !self.has_replied(now, other.id));
-            let is_reply_due = history.unanswered_count > 0
-                && self.has_replied(now, relay.id)
-                && now - history.probed_at < FIRST_INTERVAL;
             if has_undecided_relay
-                || !is_reply_due
-                    && (needs_second_reply || now - history.replied_at >= SLOW_INTERVAL / 2)
+                || is_congested && self.timely_reply_count == 1
+                || now - history.replied_at >= SLOW_INTERVAL / 2
             {
                 targets.push(relay);
             }
             let is_expected = self.round_count == 0
-                || self.has_replied(now, relay.id)
-                    && (history.unanswered_count == 0
-                        || is_reply_due && history.unanswered_count == 1);
+                || self.has_replied(now, relay.id) && history.unanswered_count == 0;
             if is_expected && !relay.draining && !history.has_refused {
                 break;
             }
         }
         targets.sort_by_key(|relay| self.get_history(relay.id).probed_at);
-        let max_count = if level >= CongestionLevel::Congested && self.timely_reply_count == 0 {
-            1
-        } else {
-            MAX_ROUND_SIZE
-        };
+        let max_count =
+            if is_congested && self.timely_reply_count == 0 { 1 } else { MAX_ROUND_SIZE };
         for relay in targets.into_iter().take(max_count) {
             let history = self.relays.entry(relay.id).or_default();
             history.probed_at = now;

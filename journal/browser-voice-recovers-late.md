@@ -13,7 +13,8 @@ in its failed ones of the last 5 minutes.
 ## Fix
 
 While no relay answers, the page tries one relay at a time, at most 8 s apart, and counts Chromium's delay towards that. At other times it
-runs at most two handshakes with confirmed relays. The same outages then cost 6.1, 1.2 and 7.2 s, in one run.
+runs at most two handshakes with confirmed relays. The same outages then cost 6.1, 1.2 and 7.2 s, in one run. The test below still failed once on an
+overloaded host, and remains an expected failure.
 
 ## Limits
 

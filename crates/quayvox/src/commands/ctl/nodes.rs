@@ -198,7 +198,11 @@ async fn add_node(
                 node.name
             )
         },
-    )
+    )?;
+    if context.options.wait {
+        context.require_effect(version).await.map_err(CommandError::NotInEffect)?;
+    }
+    Ok(())
 }
 
 fn warn_about_recordings(node: &NodeStatus) {

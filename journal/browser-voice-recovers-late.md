@@ -10,11 +10,11 @@ the network did. A native headset took 0.2 s.
 Each failed handshake doubles the delay of `Backoff` in `tunnels.js`. Chromium also delays a page's handshakes exponentially
 in its failed ones of the last 5 minutes.
 
-## Fix
+## Partial fix
 
 While no relay answers, the page tries one relay at a time, at most 8 s apart, and counts Chromium's delay towards that. At other times it
-runs at most two handshakes with confirmed relays. The same outages then cost 6.1, 1.2 and 7.2 s, in one run. The test below still failed once on an
-overloaded host, and remains an expected failure.
+runs at most two handshakes with confirmed relays. The same outages then cost 6.1, 1.2 and 7.2 s, in one run. The test below still failed in two of two runs,
+for a reason not traced, and remains an expected failure.
 
 ## Limits
 

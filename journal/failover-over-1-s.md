@@ -25,8 +25,8 @@ Longest silence in 32 simulated seeds:
 inflated round trips, about 400 ms. Starting the second handshake after 450 ms in place of 600 made no clear difference. Nor did fewer or later
 probes of ordinary headsets; spreading the crews' handshakes made it worse. This case is worse than before the search: the median rose from 820 to about 920 ms.
 
-Real QUIC needs one more round trip than the simulator's. With 40 ms between sites, 5% loss and a host with more runnable threads than cores,
-the worst listener of a trial had 0.92 to 1.06 s. On a host with four times as many, late probe replies look like a queue on the line, and gaps reach seconds.
+Real QUIC needs one more round trip than the simulator's. With 40 ms between sites and 5% loss, the worst listener had 0.82 to 1.00 s in
+12 trials on a quiet host, and 0.76 to 0.96 s in six after a drain. With more runnable threads than cores, it had 0.92 to 1.06 s. On a host with four times as many, late probe replies look like a queue on the line, and gaps reach seconds.
 
 Dropping all pacing of a congested link as soon as the site is silent would save about 130 ms there. It was reverted, because the slow line's
 crews then missed 1 s in 9 seeds of 32, against 6.

@@ -84,7 +84,7 @@ int quayvox_render_audio(quayvox_headset *headset, uint64_t now_us, float *sampl
 /* Executes a command of docs/headset.md, such as "press", "emergency", "call Anna" or
  * "sign-in 04A1B2".
  * With over 15 ms of input latency, a talk command waits for the audio captured before it, and a
- * later failure is an "error" event. With over 250 ms, the microphone counts as lost.
+ * later failure is an "error" event. With over 200 ms, the microphone counts as lost.
  * "status" produces a "status" event. */
 int quayvox_execute_command(quayvox_headset *headset, uint64_t now_us, const char *command);
 

@@ -362,6 +362,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue:")]
+    fn the_latency_includes_the_wait_of_250_ms_chunks() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let mut source =
+            PipeSource::new(OwnedFd::from(reader).into(), &Context::create().unwrap().0);
+        source.mark_ready();
+        for tick in 1..1000 {
+            if tick % 50 == 0 {
+                writer.write_all(&[0; 2 * BLOCK_LENGTH * 50]).unwrap();
+            }
+            source.read_blocks(LocalTime::MIN_START + Duration::from_millis(5 * tick), &mut |_| {});
+        }
+        let latency = source.get_latency();
+        assert!(latency >= Duration::from_millis(240), "known issue: the latency is {latency:?}");
+    }
+
+    #[test]
     fn is_lost_while_the_writer_delivers_under_half_of_the_blocks() {
         let (reader, mut writer) = std::io::pipe().unwrap();
         let mut source =

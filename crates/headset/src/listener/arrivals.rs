@@ -43,9 +43,9 @@ pub(super) struct Budget {
 }
 
 impl Budget {
-    /// Returns whether a frame that its talker sends after `send_delay` can play before it expires.
-    pub fn covers_send_delay(&self, send_delay: Duration) -> bool {
-        FRAME_DURATION + send_delay + MIN_TRANSIT + self.lead_time + EXPIRY_MARGIN <= self.max_delay
+    /// Returns whether a frame from a microphone with no delay can play before it expires.
+    pub fn covers_transit(&self) -> bool {
+        FRAME_DURATION + MIN_TRANSIT + self.lead_time + EXPIRY_MARGIN <= self.max_delay
     }
 
     fn is_late(&self, age: Duration) -> bool {

@@ -149,10 +149,7 @@ impl Listener {
         };
         if talker.confine_panic(insert_frame) == Some(true) {
             self.missed_frames.record_received_frame();
-            if is_routed
-                && self.device_delay > MAX_USUAL_DEVICE_DELAY
-                && !budget.covers_send_delay(stamp.get_next_send_delay())
-            {
+            if is_routed && self.device_delay > MAX_USUAL_DEVICE_DELAY && !budget.covers_transit() {
                 self.excessive_delay_until = now + EXCESSIVE_DELAY_HOLD_TIME;
             }
         }

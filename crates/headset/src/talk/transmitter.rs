@@ -181,6 +181,7 @@ impl Transmitter {
     ) -> Result<(), TalkError> {
         let is_changed =
             self.selection.select_channel(channel, view, context.store, context.outputs)?;
+        self.pause_deadline = None;
         if self.is_voice_activated() && self.sender.get_channel() != Some(channel) {
             self.sender.flush_burst(context);
         }
@@ -261,7 +262,14 @@ impl Transmitter {
         let timeout = now + STUCK_BUTTON_TIMEOUT;
         let follows_emergency = now >= self.emergency_raised_at;
         self.press = Some(Press { timeout, is_warned: false, follows_emergency });
-        let result = match self.sender.get_channel().filter(|_| self.is_voice_activated()) {
+        // A burst outlasts a hang-up or a patch, but a press must take the present route.
+        let is_continued = self.is_voice_activated()
+            && self.find_next_route(context).is_ok_and(|next| {
+                self.sender
+                    .get_route()
+                    .is_some_and(|route| (route.channel, route.grant) == (next.channel, next.grant))
+            });
+        let result = match self.sender.get_channel().filter(|_| is_continued) {
             Some(channel) => {
                 self.sender.set_trigger(Trigger::Button);
                 Ok(channel)

@@ -310,18 +310,35 @@ fn speech_that_is_patched_into_two_channels_of_a_listener_has_the_higher_volume(
     }
 }
 
+/// Returns whether a burst is heard, and whether the listener reports its earpiece.
+fn send_delayed_burst(capture_delay_ms: u64, device_delay_ms: u64) -> (bool, bool) {
+    let mut testbed = Testbed::start(2);
+    testbed.clients[TALKER].capture_delay = Duration::from_millis(capture_delay_ms);
+    testbed.clients[LISTENER].engine.set_device_delay(Duration::from_millis(device_delay_ms));
+    testbed.send_burst(1000);
+    let listener = &testbed.clients[LISTENER];
+    (listener.iter_played().count() >= 45, listener.engine.is_device_delay_excessive(testbed.now))
+}
+
 #[test]
-fn an_earpiece_too_slow_for_a_talkers_speech_is_reported() {
-    for (capture_delay_ms, device_delay_ms) in [(0, 200), (0, 280), (150, 80), (150, 130)] {
-        let mut testbed = Testbed::start(2);
-        testbed.clients[TALKER].capture_delay = Duration::from_millis(capture_delay_ms);
-        testbed.clients[LISTENER].engine.set_device_delay(Duration::from_millis(device_delay_ms));
-        testbed.send_burst(1000);
-        let listener = &testbed.clients[LISTENER];
-        let is_heard = listener.iter_played().count() >= 45;
-        assert_eq!(is_heard, capture_delay_ms + device_delay_ms < 250);
-        assert_eq!(listener.engine.is_device_delay_excessive(testbed.now), !is_heard);
-    }
+fn only_an_earpiece_too_slow_for_all_speech_is_reported() {
+    assert_eq!(send_delayed_burst(0, 200), (true, false));
+    assert_eq!(send_delayed_burst(150, 80), (true, false));
+    assert_eq!(send_delayed_burst(0, 280), (false, true));
+    assert_eq!(send_delayed_burst(200, 60), (false, false));
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_talker_is_told_when_both_devices_together_are_too_slow() {
+    let mut testbed = Testbed::start(2);
+    testbed.clients[TALKER].capture_delay = Duration::from_millis(150);
+    testbed.clients[LISTENER].engine.set_device_delay(Duration::from_millis(130));
+    testbed.send_burst(4000);
+    let is_heard = testbed.clients[LISTENER].iter_played().count() >= 190;
+    let has_cue =
+        !testbed.clients[TALKER].find_cue_times(quayvox_headset::Cue::NotHeard).is_empty();
+    assert!(is_heard || has_cue, "known issue: the talker is not heard, and has no cue");
 }
 
 #[test]

@@ -362,3 +362,25 @@ fn a_sign_in_keeps_the_capture_delay() {
     });
     assert_eq!(send_delay, Some(delay));
 }
+
+#[test]
+fn a_press_during_a_voice_activated_burst_crosses_a_new_patch() {
+    let mut testbed = start_voice_activation();
+    testbed.apply_change([Operation::move_user("user-1", "crew", "crane")]);
+    speak_words(&mut testbed, 0.2, 1);
+    testbed.apply_change([AddPatch { channels: ["crew", "crane"].map(Into::into).into() }.into()]);
+    speak_words(&mut testbed, 0.2, 1);
+    assert_eq!(testbed.clients[LISTENER].iter_played().count(), 0);
+    assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+}
+
+#[test]
+fn a_selection_ends_the_wait_of_voice_activation_for_a_pause() {
+    let mut testbed = start_voice_activation();
+    speak_words(&mut testbed, 0.2, 1);
+    testbed.apply_change([Operation::leave_channel("user-0", "crew")]);
+    speak_words(&mut testbed, 0.2, 1);
+    testbed.clients[TALKER].engine.select_channel(CRANE).unwrap();
+    speak_words(&mut testbed, 0.2, 1);
+    assert_eq!(collect_captured_channels(&testbed), [CREW, CRANE]);
+}

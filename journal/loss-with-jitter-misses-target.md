@@ -10,7 +10,7 @@ headset had measured it, and none had both a low minimum delay and late datagram
 | The unloaded round trip rises by 1/32 per pong, so a slower link counted as fast for a minute, and its jitter as a queue | After an outlier and a loss, the headset pings at the probe rate. Six raised round trips in a row restart its estimates |
 | A fast link did not count late datagrams as loss, and took them for a busy cell | They count, unless the cell is contended. One that was overtaken is no sign of a queue |
 | A long tail of delays looked like a busy cell | A queue keeps order. A lossy link whose datagrams overtake each other more often than they queue is not fast |
-| A talker has few downlink samples, so it took uplink loss for collisions, and stopped repair | Uplink loss replaces the missing ones of the first 100 samples |
+| A talker has few downlink samples, so it took uplink loss for collisions, and stopped repair | Uplink loss replaces the missing ones of the first 100 samples, or 250 with reordering |
 
 Simulated shares on time, with 32 headsets, over 20 s that include the change (2 or 3 seeds):
 
@@ -32,5 +32,7 @@ Simulated shares on time, with 32 headsets, over 20 s that include the change (2
 
 **Cost and limits.** The second after a change still misses about 7%. A large or bimodal jitter takes longer, and gives 96 to 98% over those
 20 s. A full cell with 1% late datagrams missed the target before, and is lower now: `cell-crews` gives 95%, against 97.7%.
+A cell's rise in load can pass for a step: `cell-crews` averages 99.5% over its first 8 s, against 99.7%, and 1 of 14 seeds has 97.6%.
+One short round trip therefore cancels a step, and with no loss a fast link's unloaded round trip rises by only 1/256.
 
 **Tests.** `testing/simulator/tests/link_change.rs`.

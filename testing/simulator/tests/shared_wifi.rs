@@ -2,6 +2,8 @@
 
 mod support;
 
+use quayvox_harness::Report;
+use rayon::prelude::*;
 use support::run_scenario;
 
 #[test]
@@ -15,14 +17,14 @@ fn a_full_cell_stays_on_time() {
 #[test]
 fn a_dozing_headset_hears_the_start_of_each_burst() {
     let report = run_scenario("cell-power-save", &["warm_up_s=2", "duration_s=15"]);
-    assert!(report.on_time_percent.first_frame > Some(99.0), "{}", report.format_summary());
+    assert!(report.on_time_percent.first_frame > Some(99.9), "{}", report.format_summary());
 }
 
 #[test]
-fn a_cell_recovers_within_3_s_of_a_flood() {
+fn a_cell_recovers_within_2_s_of_a_flood() {
     let report = run_scenario("cell-flood", &["duration_s=18"]);
-    for entry in &report.timeline[14..] {
-        assert!(entry.on_time_percent > Some(98.0), "{entry:?}");
+    for entry in &report.timeline[13..] {
+        assert!(entry.on_time_percent > Some(99.0), "{entry:?}");
     }
 }
 
@@ -32,5 +34,53 @@ fn a_cell_recovers_after_all_of_its_headsets_restart() {
     let report = run_scenario("cell-flood", &["warm_up_s=0", "duration_s=25", events]);
     for entry in &report.timeline[22..] {
         assert!(entry.on_time_percent > Some(95.0), "{entry:?}");
+    }
+}
+
+/// Returns the mean of `measure` over seeds 1 to `seed_count`.
+fn measure_mean(
+    name: &str,
+    seed_count: u32,
+    overrides: &[&str],
+    measure: fn(Report) -> f64,
+) -> f64 {
+    let run_seed = |seed| run_scenario(name, &[overrides, &[&format!("seed={seed}")]].concat());
+    (1..=seed_count).into_par_iter().map(run_seed).map(measure).sum::<f64>() / f64::from(seed_count)
+}
+
+fn get_on_time_percent(report: Report) -> f64 {
+    report.on_time_percent.all.unwrap()
+}
+
+#[test]
+fn repair_does_not_collapse_a_lossy_cell_of_hidden_headsets() {
+    let overrides =
+        ["duration_s=10", "network.wifi={loss_percent=5, delay_median_ms=2, delay_p99_ms=8}"];
+    let percent = measure_mean("cell-hidden", 4, &overrides, get_on_time_percent);
+    assert!(percent > 70.0, "{percent}% on time, where no repair gives about 78%");
+}
+
+#[test]
+fn a_hidden_talker_does_not_collide_for_a_second() {
+    let overrides = [
+        "warm_up_s=0",
+        "duration_s=20",
+        "population.enrolled_users=8",
+        "population.online_users=8",
+        "channel_groups.team.channel_count=4",
+        "channel_groups.team.member_count=8",
+        "channel_groups.team.active_talkers=3",
+        "network.access_points.mcs=[0,1]",
+    ];
+    let count_silence =
+        |report: Report| f64::from(report.silence_ms.is_some_and(|silence| silence.max >= 1000.0));
+    assert_eq!(measure_mean("cell-hidden", 48, &overrides, count_silence), 0.0);
+}
+
+#[test]
+fn a_full_cell_meets_the_target_over_eight_seeds() {
+    for name in ["cell-crews", "cell-dispatch", "cell-dispatch-lossy", "cell-hidden"] {
+        let percent = measure_mean(name, 8, &["duration_s=12"], get_on_time_percent);
+        assert!(percent >= 99.0, "{name} has {percent}% on time");
     }
 }

@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 
 use super::path::{PING_INTERVAL, PROBE_INTERVAL, Path};
-use super::session::RelaySession;
+use super::session::{RelaySession, SUSPICION_TIMEOUT};
 use crate::repair::{CongestionLevel, LineUse, Observation, RepairController};
 use crate::{LinkQuality, RepairConfig};
 
@@ -17,6 +17,8 @@ use crate::{LinkQuality, RepairConfig};
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long with no datagram, the cause may be a collapse that no delay sample has shown.
 const COLLAPSE_SILENCE: Duration = Duration::from_secs(2);
+/// Random loss seldom takes this many datagrams between two pings that are close together.
+const MIN_COLLIDED_COUNT: u32 = 3;
 /// Below the 100 ms of idle time after which a Linux radio dozes.
 const KEEP_ALIVE_MILLIS: u8 = 84;
 
@@ -31,6 +33,8 @@ pub(crate) struct LocalLink {
     pub is_supervised: bool,
     /// The latest uplink frame that a relay has not forwarded.
     pub shed_sequence: Option<u32>,
+    /// The latest pong reported that the uplink alone lost much of what it sent.
+    pub has_collided: bool,
     pub datagram_at: LocalTime,
     /// Of the latest pong or attachment at this site. It needs no synchronized clock.
     pub latest_round_trip: Duration,
@@ -45,6 +49,7 @@ impl LocalLink {
             has_power_save: false,
             is_supervised: false,
             shed_sequence: None,
+            has_collided: false,
             datagram_at: LocalTime::default(),
             latest_round_trip: Duration::ZERO,
         }
@@ -110,6 +115,14 @@ impl LocalLink {
         );
         if path.is_synchronized() && !path.has_failed() {
             self.record_observation(now, Observation::Counts(counts));
+            self.has_collided = counts[1].lost == 0
+                && counts[0].lost >= MIN_COLLIDED_COUNT.max(counts[0].expected / 3);
+            // An outage's pings, and what an overloaded relay drops, are lost on the uplink alone too.
+            if path.get_unanswered_duration(now) < SUSPICION_TIMEOUT
+                && *overloaded_until <= path.pong_at
+            {
+                self.controller.collisions.record_counts(now, counts);
+            }
         }
         // Datagrams lost at attachment, or to a relay's fault or overload, are not link loss.
         if !path.is_synchronized() && !path.is_live(now)

@@ -77,6 +77,8 @@ pub(super) struct Congestion {
     pub history: CollapseHistory,
     /// Datagrams often wait for the medium.
     pub is_busy: bool,
+    /// Copies, NACKs and their answers would collide too.
+    pub is_colliding: bool,
 }
 
 /// What a headset learns about its link.
@@ -333,7 +335,7 @@ impl CongestionDetector {
         } else {
             CollapseHistory::Recurrent
         };
-        Congestion { level: self.level, history, is_busy }
+        Congestion { level: self.level, history, is_busy, is_colliding: false }
     }
 
     /// On a slow link with no repeated collisions, delay is the link's own, and sending less does not help.

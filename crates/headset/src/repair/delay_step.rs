@@ -57,9 +57,11 @@ impl DelayStepDetector {
         if round_trip <= max_unraised || unloaded >= get_max_fast_round_trip() {
             (self.raised_count, self.has_loss) = (0, false);
         } else if is_sample
-            && (self.raised_count > 0 || is_outlier || quantiles.p10 > get_max_fast_round_trip())
+            && (self.raised_count > 0
+                || is_outlier
+                || quantiles.p10 > get_max_fast_round_trip().max(unloaded * 3))
         {
-            self.raised_count += 1;
+            self.raised_count += u32::from(round_trip > get_max_fast_round_trip());
         }
         let is_suspected =
             self.raised_count > 0 && self.has_loss && !link.has_recent_long_queue(now);

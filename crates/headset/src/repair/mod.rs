@@ -2,6 +2,7 @@
 //! `docs/loss-repair.md` explains the rules, and `journal/repair-controller.md` has their gains.
 
 mod budget;
+mod collisions;
 mod congestion;
 mod delay_step;
 mod outages;
@@ -20,6 +21,7 @@ pub(crate) use plan::{NackSchedule, RepairPlan};
 
 use crate::RepairConfig;
 use budget::Budget;
+use collisions::CollisionDetector;
 use congestion::{Congestion, CongestionDetector};
 use delay_step::DelayStepDetector;
 use outages::OutageDetector;
@@ -39,6 +41,7 @@ pub(crate) struct RepairController {
     pub max_transit: Duration,
     pub line: LineUse,
     congestion: CongestionDetector,
+    pub collisions: CollisionDetector,
     pub delay_step: DelayStepDetector,
     pub outages: OutageDetector,
     budget: Budget,
@@ -57,6 +60,7 @@ impl RepairController {
             max_transit,
             line: LineUse::Unused,
             congestion: CongestionDetector::new(seed),
+            collisions: CollisionDetector::default(),
             delay_step: DelayStepDetector::default(),
             outages: OutageDetector::default(),
             budget: Budget::default(),
@@ -120,6 +124,8 @@ impl RepairController {
         let planned_at = self.planned_at.replace(now).unwrap_or(now);
         self.level_durations[self.plan.level as usize] += now - planned_at;
         let mut congestion = self.congestion.update_level(now, link);
+        // On a fast link, a NACK makes the talker shift its frames in time.
+        congestion.is_colliding = !plan::is_fast(link) && self.collisions.is_colliding(now);
         if self.line != LineUse::Unused {
             // The queue is the line's, and the relay removes it by shedding ordinary speech.
             congestion = Congestion { level: CongestionLevel::Contended, ..Congestion::default() };

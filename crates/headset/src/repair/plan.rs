@@ -129,7 +129,7 @@ impl RepairPlan {
         max_transit: Duration,
         nack_phase: f32,
     ) -> Self {
-        let Congestion { level, history, is_busy } = congestion;
+        let Congestion { level, history, is_busy, is_colliding } = congestion;
         let measured = link.get_round_trip().unwrap_or_default();
         let p50 = measured.p50.max(MIN_ROUND_TRIP);
         // One stall delays a run of probes, so the tail is bounded by a multiple of the median.
@@ -151,29 +151,29 @@ impl RepairPlan {
             && history < CollapseHistory::Chronic
             && (!is_collapsed || loss > HIGH_LOSS);
         let has_collisions = has_collisions(link);
-        let has_airtime = is_lossy && !is_fast && is_clear && is_stable;
+        let has_airtime = is_lossy && !is_fast && is_clear && is_stable && !is_colliding;
         let has_copies = has_airtime && !has_collisions;
         let has_second_copy = has_copies && config.dual_uplink;
         let has_start_copies = has_copies && config.start_copies;
         let has_double_copies = has_copies && config.slow_link_copies && is_slow(link, max_transit);
 
-        let (uplink_nack_count, nack_count) = if is_collapsed || !is_stable || is_busy && !is_lossy
-        {
-            (0, 0)
-        } else if !is_clear && !is_lossy {
-            (1, 0)
-        } else {
-            // On a fast link a redundant frame is in time, which is worth two downlink NACKs.
-            (
-                count_nacks(loss),
-                count_nacks(loss).saturating_sub(2 * u32::from(is_fast && is_lossy)),
-            )
-        };
+        let (uplink_nack_count, nack_count) =
+            if is_collapsed || is_colliding || !is_stable || is_busy && !is_lossy {
+                (0, 0)
+            } else if !is_clear && !is_lossy {
+                (1, 0)
+            } else {
+                // On a fast link a redundant frame is in time, which is worth two downlink NACKs.
+                (
+                    count_nacks(loss),
+                    count_nacks(loss).saturating_sub(2 * u32::from(is_fast && is_lossy)),
+                )
+            };
         let nack_count = if config.downlink_nacks { nack_count } else { 0 };
         // With no loss, a frame that is late at the relay is probably queued.
         let uplink_nack_delay = if is_lossy { p90 * 4 / 5 } else { p90 * 3 / 2 };
 
-        let hold = if is_clear && !is_busy {
+        let hold = if is_clear && !is_busy && !is_colliding {
             max_transit.saturating_sub(p90 + p50 * nack_count * 3 / 5).min(FULL_HOLD)
         } else if is_fast && !is_lossy {
             (max_transit * 3 / 4).min(MAX_HOLD)

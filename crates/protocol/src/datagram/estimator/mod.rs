@@ -26,8 +26,10 @@ const QUEUE_DROP_WINDOW: Duration = Duration::from_millis(1500);
 const LONG_QUEUE_WINDOW: Duration = Duration::from_secs(30);
 /// The time in which a headset that only talks measures its link again.
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(20);
-/// Fewer inbound datagrams often show no loss, even at `MAX_ASSUMED_LOSS`.
+/// Fewer inbound datagrams may show under `HIGH_LOSS`, even at `MAX_ASSUMED_LOSS`.
 const MIN_LOSS_SAMPLE_COUNT: f32 = 100.0;
+/// Where datagrams overtake each other, a full cell is the less likely cause of outbound loss.
+const MIN_REORDERED_SAMPLE_COUNT: f32 = 250.0;
 const MAX_ASSUMED_LOSS: f32 = 0.05;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -109,19 +111,26 @@ pub struct LinkEstimator {
     last_queue_at: LocalTime,
     last_long_queue_at: LocalTime,
     reset_at: Option<LocalTime>,
+    /// The unloaded round trip before `reset_at`. A sample near it shows that only the load changed.
+    former_round_trip: Duration,
     reordering: ReorderingDetector,
 }
 
 impl LinkEstimator {
     /// While `is_congested`, the sample does not count towards the unloaded round trip.
     pub fn record_round_trip(&mut self, round_trip: Duration, is_congested: bool) {
+        self.reset_at.take_if(|_| round_trip <= self.former_round_trip * 3 / 2);
         self.round_trips.record_sample(round_trip);
         if is_congested && self.unloaded_round_trip.is_some() {
             return;
         }
+        // With no loss, a longer round trip is more likely load than a weaker signal.
+        let is_clean = self.inbound_loss.get_ratio() < HIGH_LOSS / 2.0
+            && self.get_unloaded_round_trip() < FRAME_DURATION / 10;
+        let divisor = if is_clean { 256 } else { 32 };
         let limit = self
             .unloaded_round_trip
-            .map(|previous| previous + previous / 32 + Duration::from_micros(1));
+            .map(|previous| previous + previous / divisor + Duration::from_micros(1));
         let lowest = self.get_round_trip().map(|quantiles| quantiles.p10);
         self.unloaded_round_trip = lowest.into_iter().chain(limit).min();
     }
@@ -133,7 +142,7 @@ impl LinkEstimator {
 
     /// Forgets the round trips and the losses, after a change of the medium itself.
     pub fn reset_medium(&mut self, now: LocalTime) {
-        self.reset_at = Some(now);
+        (self.reset_at, self.former_round_trip) = (Some(now), self.get_unloaded_round_trip());
         (self.round_trips, self.unloaded_round_trip) = Default::default();
         (self.inbound_loss, self.outbound_loss) = Default::default();
     }
@@ -141,7 +150,12 @@ impl LinkEstimator {
     /// Returns the inbound loss. Until it has enough samples, the outbound loss replaces the missing ones.
     pub fn estimate_inbound_loss(&self) -> f32 {
         let LossEstimator { lost_count, sample_count } = self.inbound_loss;
-        let missing_count = (MIN_LOSS_SAMPLE_COUNT - sample_count).max(0.0);
+        let min_count = if self.reordering.is_reordering() {
+            MIN_REORDERED_SAMPLE_COUNT
+        } else {
+            MIN_LOSS_SAMPLE_COUNT
+        };
+        let missing_count = (min_count - sample_count).max(0.0);
         let assumed_count = missing_count * self.outbound_loss.get_ratio().min(MAX_ASSUMED_LOSS);
         let ratio = (lost_count + assumed_count) / (sample_count + missing_count);
         ratio.clamp(self.inbound_loss.get_ratio(), 1.0)

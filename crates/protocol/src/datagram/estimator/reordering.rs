@@ -32,7 +32,9 @@ impl ReorderingDetector {
         }
         if is_overtaken && delay > previous_delay + interval.max(MIN_DELAY_DIFFERENCE) {
             (self.score, self.overtaken_at) = ((self.score + 1).min(MAX_SCORE), Some(now));
-        } else if !is_overtaken && delay > interval + MIN_DELAY_DIFFERENCE {
+        } else if !is_overtaken
+            && delay.saturating_sub(interval).min(previous_delay) > MIN_DELAY_DIFFERENCE
+        {
             self.score = (self.score - 1).max(MIN_SCORE);
         }
         self.overtaken_at.take_if(|time| self.score < 0 || now - *time > REORDERING_LIFETIME);

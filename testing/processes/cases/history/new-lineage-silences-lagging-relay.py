@@ -1,4 +1,4 @@
-"""After a restore, a headset with the new lineage is silent, with no alarm, behind relays that
+"""After a restore, a headset with the new lineage is silent behind relays that
 missed it.
 
 --case roam: it goes to a cut-off site. --case primary: its primary relay is cut off from the
@@ -12,6 +12,15 @@ from cluster_fixture import run_scenario
 from core_fixture import add_crew, get_case, require_ctl, start_headsets
 
 
+def send_burst(headset, duration_s):
+    """Returns the start and end times of the burst."""
+    start = time.time()
+    headset.send_command("press")
+    time.sleep(duration_s)
+    headset.send_command("release")
+    return start, time.time()
+
+
 def run_test(cluster, is_control):
     is_roaming = get_case("roam") == "roam"
     cluster.start_cluster(relay_counts={"north": 2, "south": 2})
@@ -19,7 +28,7 @@ def run_test(cluster, is_control):
     (anna,) = start_headsets(cluster, "north" if is_roaming else "south", "Anna")
     (ben,) = start_headsets(cluster, "south", "Ben")
     time.sleep(3)
-    assert ben.measure_audible_s(anna, *anna.talk_for(2)) > 1
+    assert ben.measure_audible_s(anna, *send_burst(anna, 2)) > 1
     require_ctl(cluster, "backup", "--output", "port.backup")
     if is_roaming:
         cluster.cut_network(
@@ -56,7 +65,7 @@ def run_test(cluster, is_control):
     time.sleep(8)
     start = time.time()
     heard_s = [
-        listener.measure_audible_s(talker, *talker.talk_for(4))
+        listener.measure_audible_s(talker, *send_burst(talker, 4))
         for talker, listener in ((anna, ben), (ben, anna))
     ]
     for headset in (anna, ben):
@@ -65,7 +74,7 @@ def run_test(cluster, is_control):
             headset.name,
             {key: status[key] for key in ("version", "primary", "is_link_up", "alarms")},
             "cues:",
-            headset.list_cues(start),
+            [event["cue"] for event in headset.find_events("cue", start)],
         )
     print("seconds heard of 4, by Ben and by Anna:", heard_s)
     return (

@@ -210,3 +210,69 @@ fn hidden_talkers_lose_no_half_second_of_speech_to_collisions() {
         assert_max_ms(report, report.silence_ms, 500.0);
     });
 }
+
+/// Returns the overrides for a cell of `count` headsets in crews of four.
+fn size_cell(count: u32) -> [String; 6] {
+    [
+        format!("population.enrolled_users={count}"),
+        format!("population.online_users={count}"),
+        format!("channel_groups.team.channel_count={}", count / 4),
+        format!("channel_groups.team.member_count={count}"),
+        format!("channel_groups.team.active_talkers={:.1}", f64::from(count) * 0.158),
+        format!("network.access_points.headsets_per_access_point={count}"),
+    ]
+}
+
+#[test]
+fn slow_fast_and_shared_cells_of_the_sizes_of_version_0_2_stay_on_time() {
+    for (name, count, keys) in [
+        ("cell-crews", 80, &["network.access_points.mcs=[1,1]"][..]),
+        ("cell-crews", 48, &["network.access_points.bulk_upload_percent=100"]),
+        (
+            "cell-dispatch",
+            68,
+            &["network.access_points.mcs=[7,7]", "channel_groups.dispatch.member_count=68"],
+        ),
+    ] {
+        let size = size_cell(count);
+        let overrides = [&size.each_ref().map(String::as_str), keys, &["duration_s=20"]].concat();
+        check_seeds(name, 1..=3, &overrides, |_, report| {
+            assert_on_time(report, report.on_time_percent.all)
+        });
+    }
+}
+
+#[test]
+fn a_slow_busy_cell_recovers_within_2_s_of_a_period_of_loss() {
+    let size = size_cell(24);
+    let keys = [
+        "duration_s=30",
+        "network.access_points.mcs=[1,2]",
+        "channel_groups.dispatch.member_count=24",
+        "events=[{at_s=2, action='set_network', link='wifi', for_s=3, loss_percent=20}]",
+    ];
+    let overrides = [&size.each_ref().map(String::as_str)[..], &keys].concat();
+    check_seeds("cell-dispatch", 1..=3, &overrides, |_, report| {
+        report.timeline[7..].iter().for_each(|entry| assert_on_time(report, entry.on_time_percent));
+    });
+}
+
+#[test]
+fn a_stall_of_busy_relays_leaves_a_gap_no_longer_than_itself() {
+    let overrides = [
+        "duration_s=4",
+        "cluster.cpu_percent=6",
+        "events=[{at_s=1, action='pause_relay', site=0, for_s=0.18}, \
+         {at_s=1, action='pause_relay', site=0, for_s=0.18}]",
+    ];
+    check_seeds("sweep", 1..=3, &[SMALL_SWEEP, &overrides].concat(), |_, report| {
+        assert_max_ms(report, report.gap_ms, 200.0);
+    });
+}
+
+#[test]
+fn a_crash_during_a_drain_silences_no_listener_for_700_ms() {
+    check_seeds("drain-crash", 1..=8, &["duration_s=8"], |_, report| {
+        assert_max_ms(report, report.events[1].silence_ms, 700.0);
+    });
+}

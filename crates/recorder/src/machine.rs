@@ -220,11 +220,13 @@ impl Recorder {
     fn has_received_backlogs(&self, now: LocalTime, until_ms: i64) -> bool {
         let time_ms = self.time.get_time_ms(now);
         let until_ms = until_ms.min(time_ms - WRITE_INTERVAL.as_millis() as i64);
-        self.relay_deadlines.iter().all(|(relay, deadline)| {
-            let covered_ms = self.intake.covered_until_ms.get(relay).copied();
-            covered_ms >= Some(until_ms)
-                || (now > *deadline && covered_ms < Some(time_ms - BACKLOG_TIMEOUT_MS))
-        })
+        // A recorder that cannot write takes no backlog.
+        self.store_health.write_error.is_some()
+            || self.relay_deadlines.iter().all(|(relay, deadline)| {
+                let covered_ms = self.intake.covered_until_ms.get(relay).copied();
+                covered_ms >= Some(until_ms)
+                    || (now > *deadline && covered_ms < Some(time_ms - BACKLOG_TIMEOUT_MS))
+            })
     }
 
     /// Older records never take the disk space that new ones need.

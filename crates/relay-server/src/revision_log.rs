@@ -55,7 +55,8 @@ impl RevisionLog {
 fn opens_a_named_pipe_that_has_no_reader() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("pipe");
-    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    // A child process would briefly hold the other tests' sockets, and so their ports.
+    nix::unistd::mkfifo(&path, nix::sys::stat::Mode::S_IRWXU).unwrap();
     let (sender, result) = std::sync::mpsc::channel();
     std::thread::spawn(move || sender.send(RevisionLog::open(&path).is_ok()));
     assert_eq!(result.recv_timeout(std::time::Duration::from_secs(30)), Ok(true));

@@ -32,7 +32,14 @@ pub fn create_tracker(state: &NodeState, version: Version) -> Option<EffectTrack
 
 pub fn build_effect(state: &NodeState, version: Version, mut tracker: EffectTracker) -> Effect {
     let mut enrolled = (*state.snapshot.topology).clone();
-    enrolled.nodes.retain(|id, _| !state.unenrolled_nodes.contains(id));
+    let relays = state.snapshot.topology.iter_nodes(quayvox_routing::Role::Relay);
+    let served_sites = Vec::from_iter(
+        relays.filter(|relay| !state.unenrolled_nodes.contains(&relay.id)).map(|relay| relay.site),
+    );
+    // The predecessors of a site's only relays may still serve its headsets.
+    enrolled.nodes.retain(|id, node| {
+        !state.unenrolled_nodes.contains(id) || !served_sites.contains(&node.site)
+    });
     let (evidence, topology) = (&state.evidence, &enrolled);
     let in_effect = tracker.check_effect(evidence, topology);
     let describe_contact = |contact: LastContact| LastSeen {

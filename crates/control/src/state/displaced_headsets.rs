@@ -5,17 +5,21 @@ use std::sync::Arc;
 
 use quayvox_routing::Snapshot;
 
-/// Holds the routes before that restore.
+/// Holds the routes before that restore, without the headsets that it kept, which can be revoked later.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct DisplacedHeadsets(pub Snapshot);
 
 impl DisplacedHeadsets {
     /// Returns `None` if `restored` has every headset of `running`.
     pub fn new(running: &Snapshot, restored: &Snapshot) -> Option<Self> {
-        let mut users = running.users.values();
-        users
-            .any(|user| user.headsets.iter().any(|id| !restored.is_enrolled(user.id, *id)))
-            .then(|| Self(running.clone()))
+        let mut displaced = running.clone();
+        for user in running.users.keys() {
+            Arc::make_mut(&mut displaced.users[user])
+                .headsets
+                .retain(|id| !restored.is_enrolled(*user, *id));
+        }
+        let has_headset = displaced.users.values().any(|user| !user.headsets.is_empty());
+        has_headset.then_some(Self(displaced))
     }
 
     /// `backup` must be this cluster's, because other clusters have the same lineage numbers.

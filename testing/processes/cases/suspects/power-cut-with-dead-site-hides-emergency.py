@@ -1,7 +1,8 @@
 """After every node reboots and one site's relays stay down, the API must list an emergency
 from a running site.
 
---voter leaves control-3 down instead. --control starts every node."""
+--voter leaves control-3 down instead, and --minority control-2 too.
+--control starts every node."""
 
 import sys
 import time
@@ -15,6 +16,8 @@ def run_power_cut(is_control):
     assert cluster.wait_for_health()
     time.sleep(2)
     down_names = ["control-3"] if "--voter" in sys.argv else ["west-1", "west-2"]
+    if "--minority" in sys.argv:
+        down_names = ["control-2", "control-3"]
     for name in cluster.roles:
         cluster.stop_node(name)
         cluster.erase_runtime_record(name)

@@ -1,4 +1,4 @@
-"""A call on a personal headset ends only as P56 says. `--control` signs Dora out of A17 before
+"""A call on a personal headset ends only as promised. `--control` signs Dora out of A17 before
 the call."""
 
 import time

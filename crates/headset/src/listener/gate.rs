@@ -18,8 +18,15 @@ fn list_heard_channels(view: &View, route: &Route) -> Vec<ChannelId> {
     }
 }
 
+/// Speech that is patched into one of the listener's safety-critical channels is protected too.
 pub(super) fn select_bus(view: &View, route: &Route) -> Bus {
-    select_channel_bus(view, route.channel)
+    let is_safety_critical = |id| view.get_channel(id).is_some_and(|slice| slice.safety_critical);
+    match select_channel_bus(view, route.channel) {
+        Bus::Normal if list_heard_channels(view, route).into_iter().any(is_safety_critical) => {
+            Bus::Protected
+        }
+        bus => bus,
+    }
 }
 
 fn select_channel_bus(view: &View, channel: ChannelId) -> Bus {

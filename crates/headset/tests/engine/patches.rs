@@ -109,3 +109,24 @@ fn a_patch_that_loses_one_of_three_channels_is_announced_as_continuing() {
     });
     assert_eq!(counts, [[1, 0], [0, 1]]);
 }
+
+#[test]
+fn priority_speech_does_not_lower_speech_that_is_patched_into_a_safety_critical_channel() {
+    let mut testbed = Testbed::start(4);
+    testbed.apply_change([
+        Operation::move_user("user-1", "crew", "crane"),
+        Operation::join_channel("user-1", "dispatch", true),
+        Operation::join_channel("user-2", "dispatch", false),
+        Operation::join_channel("user-3", "dispatch", true),
+        AddPatch { channels: ["crew", "crane"].map(Into::into).into() }.into(),
+    ]);
+    testbed.clients[2].harmonic = 2;
+    testbed.clients[2].engine.select_channel(ChannelId(3)).unwrap();
+    let [before, after] = [TALKER, 2].map(|index| {
+        testbed.press_talk(index);
+        testbed.advance_millis(1000);
+        [LISTENER, 3].map(|listener| testbed.clients[listener].measure_harmonic(1))
+    });
+    assert!(before[0] > 0.15 && after[0] > 0.8 * before[0], "crane: {before:?}, {after:?}");
+    assert!(before[1] > 0.15 && after[1] < before[1] / 3.0, "crew: {before:?}, {after:?}");
+}

@@ -129,8 +129,14 @@ def test_hears_several_channels_and_talks_on_one(voice, sound, crew, native, oth
     for headset in [native, other_native]:
         headset.send_command("mode open")
     wait_until_heard(sound, BROWSER, NATIVE)
-    assert_silent(sound, BROWSER, OTHER_NATIVE)
+    assert measure_level(sound, BROWSER, OTHER_NATIVE) < HEARD_RMS
     assert_silent(sound, NATIVE, BROWSER)
+    # A dropout in one tone can exceed SILENT_RMS at the other's frequency, so stop it meanwhile.
+    native.send_command("mode off")
+    wait_until_silent(sound, BROWSER, NATIVE)
+    assert_silent(sound, BROWSER, OTHER_NATIVE)
+    native.send_command("mode open")
+    wait_until_heard(sound, BROWSER, NATIVE)
 
     Console(voice.page).open_page("Board")
     voice.listen_to(crew.other_channel)

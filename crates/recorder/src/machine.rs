@@ -7,8 +7,8 @@ use std::time::Duration;
 use prost::Message;
 use quayvox_protocol::machine::{MessageEndpoint, Timed};
 use quayvox_protocol::recording::{
-    BackfillPage, Batch, ClockReply, Evidence, FromRecorder, Query, QueryResult, RecorderHealth,
-    StatusRequest, ToRecorder,
+    BackfillPage, Batch, ClockReply, Evidence, FromRecorder, GapRequest, Query, QueryResult,
+    RecorderHealth, StatusRequest, ToRecorder,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
@@ -17,7 +17,7 @@ use quayvox_routing::{Node, NodeId, Topology};
 use crate::cluster_time::ClusterTime;
 use crate::intake::Intake;
 use crate::partner::{PartnerLink, iter_partners, iter_sending_relays};
-use crate::store::{BackfillProgress, ReceivedPage};
+use crate::store::{BackfillProgress, Gap, ReceivedPage, RecordSources};
 
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A write that takes longer counts as failed.
@@ -40,10 +40,12 @@ pub enum Job {
         /// Control nodes have confirmed `time_ms`, so it is safe to delete by.
         removes_expired: bool,
         /// Only with a confirmed `time_ms`.
-        backfill_page: Option<ReceivedPage>,
+        backfill_page: Option<Box<ReceivedPage>>,
+        sources: RecordSources,
     },
     Query(ConnectionId, Query),
     ReadBackfillPage(ConnectionId, i64),
+    ReadGapPage(ConnectionId, GapRequest),
 }
 
 pub enum JobResult {
@@ -61,6 +63,7 @@ pub struct StoreHealth {
     pub free_bytes: u64,
     /// Only what is synced.
     pub backfill: BackfillProgress,
+    pub gaps: Vec<Gap>,
 }
 
 struct Peer {
@@ -69,8 +72,8 @@ struct Peer {
     received_number: Option<u64>,
     /// A batch was ignored. The relay repeats it on its next connection.
     has_gap: bool,
-    /// The last `BackfillRequest` of this recorder.
-    requested_until_ms: Option<i64>,
+    /// The last `BackfillRequest` or `GapRequest` of this recorder.
+    page_request: Option<ToRecorder>,
 }
 
 struct PendingWrite {
@@ -97,6 +100,10 @@ pub struct Recorder {
     backfill_page: Option<ReceivedPage>,
     /// From then on, an unfinished backfill is reported. That of a new cluster ends sooner.
     backfill_reported_at: LocalTime,
+    /// Until then, any gap is reported. Most later ones are restarts of relays, with nothing to copy.
+    gaps_reported_until: LocalTime,
+    /// The partner that has sent records of a gap, until no gap is left to ask it for.
+    gap_source: Option<NodeId>,
     jobs: VecDeque<Job>,
     commands: VecDeque<TransportCommand>,
 }
@@ -119,6 +126,8 @@ impl Recorder {
             partner: PartnerLink::default(),
             backfill_page: None,
             backfill_reported_at: now + RELAY_TIMEOUT,
+            gaps_reported_until: now + RELAY_TIMEOUT,
+            gap_source: None,
             jobs: VecDeque::new(),
             commands: VecDeque::new(),
         }
@@ -133,6 +142,7 @@ impl Recorder {
         if topology.revision > self.topology.revision {
             self.relay_deadlines = collect_relay_deadlines(self.node, &topology, now);
             self.topology = topology;
+            self.gap_source.take_if(|source| !self.topology.nodes.contains_key(source));
             self.close_unlisted_connections();
         }
     }
@@ -158,7 +168,9 @@ impl Recorder {
             silent_relays: silent.map(|(relay, _)| relay.0).collect(),
             sent_at_micros: now.as_micros(),
             is_backfilling: now >= self.backfill_reported_at
-                && !self.collect_backfill_sources(&self.topology).is_empty(),
+                && !self.collect_backfill_sources(&self.topology).is_empty()
+                || now < self.gaps_reported_until && !self.store_health.gaps.is_empty()
+                || self.gap_source.is_some(),
         }
     }
 
@@ -181,6 +193,8 @@ impl Recorder {
                     }
                     self.close_connections(|peer| peer.has_gap);
                 }
+                self.gap_source
+                    .take_if(|source| health.gaps.iter().all(|gap| gap.partner != source.0));
                 self.store_health = health;
                 self.request_backfill_page();
             }
@@ -193,9 +207,7 @@ impl Recorder {
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot read recordings for another recorder");
-                        self.peers
-                            .entry(connection)
-                            .and_modify(|peer| peer.requested_until_ms = None);
+                        self.peers.entry(connection).and_modify(|peer| peer.page_request = None);
                     }
                 }
             }
@@ -232,16 +244,24 @@ impl Recorder {
     /// Older records never take the disk space that new ones need.
     fn request_backfill_page(&mut self) {
         let health = &self.store_health;
-        if health.backfill != BackfillProgress::Complete
-            && let sources = self.collect_backfill_sources(&self.topology)
-            && let Some(&(partner, until_ms)) =
+        let find_request = |partner: &Node| {
+            let gap = health.gaps.iter().find(|gap| gap.partner == partner.id.0);
+            let position = health.backfill.get_position(partner.id);
+            (gap.map(|gap| ToRecorder::GapRequest(gap.to_request())))
+                .or(position.map(ToRecorder::BackfillRequest))
+        };
+        if (health.backfill != BackfillProgress::Complete || !health.gaps.is_empty())
+            && let partners = iter_partners(self.node, &self.topology)
+            && let sources =
+                Vec::from_iter(partners.filter_map(|node| Some((node, find_request(node)?))))
+            && let Some((partner, request)) =
                 sources.get(self.partner.failure_count % sources.len().max(1))
             && health.write_error.is_none()
             && !health.is_nearly_full
             && self.time.is_confirmed()
         {
             let is_open = |connection: &ConnectionId| self.peers.contains_key(connection);
-            let command = self.partner.request_page(partner, until_ms, is_open);
+            let command = self.partner.request_page(partner, request.clone(), is_open);
             self.commands.extend(command);
         }
     }
@@ -289,8 +309,10 @@ impl Recorder {
             }
             (Identity::Recorder(source), _) if self.partner.is_connection(connection) => {
                 if let Ok(FromRecorder::BackfillPage(page)) = FromRecorder::decode(message) {
-                    if page.from_ms.is_some() {
+                    if page.gap.is_none() && page.from_ms.is_some() {
                         self.backfill_reported_at = now;
+                    } else if !page.evidence.coverage.is_empty() {
+                        self.gap_source = Some(source);
                     }
                     let is_last_source = self
                         .collect_backfill_sources(&self.topology)
@@ -300,21 +322,37 @@ impl Recorder {
                     self.start_write(now);
                 }
             }
-            (Identity::Recorder(_), Ok(ToRecorder::BackfillRequest(until_ms))) => {
-                let is_repeat =
-                    |peer: &mut Peer| peer.requested_until_ms.replace(until_ms) == Some(until_ms);
-                if self.pending_query_count == MAX_PENDING_QUERY_COUNT
-                    || !self.has_received_backlogs(now, until_ms)
-                    || self.peers.get_mut(&connection).is_some_and(is_repeat)
-                {
-                    return self
-                        .send_message(connection, FromRecorder::Health(self.get_health(now)));
-                }
-                self.pending_query_count += 1;
-                self.start_write(now);
-                self.jobs.push_back(Job::ReadBackfillPage(connection, until_ms));
+            (Identity::Recorder(_), Ok(request @ ToRecorder::BackfillRequest(until_ms))) => {
+                let job = (self.has_received_backlogs(now, until_ms))
+                    .then_some(Job::ReadBackfillPage(connection, until_ms));
+                self.accept_page_request(now, connection, request, job)
+            }
+            (Identity::Recorder(_), Ok(request @ ToRecorder::GapRequest(gap))) => {
+                let job = Job::ReadGapPage(connection, gap);
+                self.accept_page_request(now, connection, request, Some(job))
             }
             _ => {}
+        }
+    }
+
+    /// Answers with `Health` if `job` is `None`, or if `request` is a repeat.
+    fn accept_page_request(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        request: ToRecorder,
+        job: Option<Job>,
+    ) {
+        if let Some(job) = job
+            && self.pending_query_count < MAX_PENDING_QUERY_COUNT
+            && let Some(peer) = self.peers.get_mut(&connection)
+            && peer.page_request.replace(request.clone()) != Some(request)
+        {
+            self.pending_query_count += 1;
+            self.start_write(now);
+            self.jobs.push_back(job);
+        } else {
+            self.send_message(connection, FromRecorder::Health(self.get_health(now)));
         }
     }
 
@@ -372,7 +410,13 @@ impl Recorder {
             evidence: self.intake.take_evidence(),
             time_ms: self.time.get_time_ms(now),
             removes_expired: self.time.is_confirmed(),
-            backfill_page: self.backfill_page.take(),
+            backfill_page: self.backfill_page.take().map(Box::new),
+            sources: RecordSources {
+                partners: iter_partners(self.node, &self.topology).map(|node| node.id).collect(),
+                relays: (self.relay_deadlines.iter())
+                    .map(|(relay, deadline)| (*relay, now > *deadline))
+                    .collect(),
+            },
         });
     }
 }
@@ -396,7 +440,7 @@ impl MessageEndpoint for Recorder {
                     heard_at: now,
                     received_number: None,
                     has_gap: false,
-                    requested_until_ms: None,
+                    page_request: None,
                 };
                 self.peers.insert(connection, peer);
                 self.close_unlisted_connections();

@@ -1,4 +1,4 @@
-//! The connection on which a recorder with a new `data_dir` asks its partner for older records.
+//! The connection on which a recorder asks its partners for the records that it lacks.
 
 use std::collections::BTreeSet;
 
@@ -32,11 +32,11 @@ impl PartnerLink {
         }
     }
 
-    /// Returns the request for the page before `until_ms`, or the command that dials the partner.
+    /// Returns the command that sends `request`, or the one that dials the partner.
     pub fn request_page(
         &mut self,
         partner: &Node,
-        until_ms: i64,
+        request: ToRecorder,
         is_open: impl Fn(&ConnectionId) -> bool,
     ) -> Option<TransportCommand> {
         if let Some((connection, peer)) = self.connection.filter(|(own, _)| is_open(own)) {
@@ -44,7 +44,7 @@ impl PartnerLink {
                 self.connection = None;
                 return Some(TransportCommand::Close { connection });
             }
-            let message = ToRecorder::BackfillRequest(until_ms).into_bytes();
+            let message = request.into_bytes();
             return Some(TransportCommand::Send { connection, message });
         }
         let command = TransportCommand::Connect { peer: partner.into(), address: partner.address };

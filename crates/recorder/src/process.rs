@@ -129,10 +129,14 @@ fn run_jobs(
             Job::ReadBackfillPage(connection, until_ms) => {
                 JobResult::BackfillPageRead(connection, store.read_backfill_page(until_ms))
             }
-            Job::Write { mut evidence, time_ms, removes_expired, backfill_page } => {
+            Job::ReadGapPage(connection, request) => {
+                JobResult::BackfillPageRead(connection, store.read_gap_page(request))
+            }
+            Job::Write { mut evidence, time_ms, removes_expired, backfill_page, sources } => {
                 if let Some(page) = backfill_page {
-                    store.queue_backfill_page(page, time_ms);
+                    store.queue_backfill_page(*page, time_ms);
                 }
+                store.update_gaps(&evidence.coverage, &sources, removes_expired.then_some(time_ms));
                 if removes_expired {
                     store.drop_misdated_reports(&mut evidence, time_ms);
                 }

@@ -5,7 +5,7 @@ use quayvox_node::Credentials;
 use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_protocol::recording::*;
 use quayvox_protocol::transport::Identity;
-use quayvox_recorder::store::{ReceivedPage, SegmentKeys, Store};
+use quayvox_recorder::store::{ReceivedPage, RecordSources, SegmentKeys, Store};
 use quayvox_routing::{NodeId, SiteId};
 
 /// The start of an hour.
@@ -29,11 +29,11 @@ fn create_store() -> (tempfile::TempDir, CertificateAuthority, Credentials, Stor
     (directory, authority, credentials, store)
 }
 
-/// Writes one frame of channel 1, and the coverage that vouches for it.
-fn write_frame(store: &mut Store, time_ms: i64, written_at_ms: i64) {
+/// Returns one frame of channel 1, and the coverage that vouches for it.
+fn build_frame(time_ms: i64) -> Evidence {
     let source = Source { channel: 1, ..Source::default() };
     let span = Span { source, frame_count: 1, time_ms, ..Span::default() };
-    let evidence = Evidence {
+    Evidence {
         runs: vec![FrameRun {
             span,
             sizes: vec![3],
@@ -46,8 +46,11 @@ fn write_frame(store: &mut Store, time_ms: i64, written_at_ms: i64) {
             ..Coverage::default()
         }],
         ..Evidence::default()
-    };
-    assert_eq!(store.write_evidence(evidence, written_at_ms).write_error, None);
+    }
+}
+
+fn write_frame(store: &mut Store, time_ms: i64, written_at_ms: i64) {
+    assert_eq!(store.write_evidence(build_frame(time_ms), written_at_ms).write_error, None);
 }
 
 /// Returns each frame's time after `START_MS`, and whether damage was reported.
@@ -270,4 +273,75 @@ fn a_new_store_copies_each_older_record_once_across_restarts() {
         []
     );
     assert_eq!(run_count, times.len(), "an expired frame must not be copied");
+}
+
+const BATCH_MS: i64 = 50_000;
+
+fn build_sources(partner: u32, is_silent: bool) -> RecordSources {
+    RecordSources { partners: vec![NodeId(partner)], relays: [(NodeId(0), is_silent)].into() }
+}
+
+/// Writes the batch that ends `index` times `BATCH_MS` after `START_MS`, with a frame at its start.
+fn write_batch(store: &mut Store, index: i64, (incarnation, number): (u64, u64)) {
+    let (from_ms, until_ms) = (START_MS + (index - 1) * BATCH_MS, START_MS + index * BATCH_MS);
+    let mut evidence = build_frame(from_ms);
+    let (first_number, last_number) = (number, number);
+    evidence.coverage = vec![Coverage {
+        incarnation,
+        first_number,
+        last_number,
+        from_ms,
+        until_ms,
+        ..Coverage::default()
+    }];
+    store.update_gaps(&evidence.coverage, &build_sources(1, false), Some(until_ms));
+    assert_eq!(store.write_evidence(evidence, until_ms).write_error, None);
+}
+
+/// Copies one page of a gap, and returns its frame count, or `None` if no gap is left.
+fn copy_gap_page(source: &Store, target: &mut Store, sources: &RecordSources) -> Option<usize> {
+    let time_ms = START_MS + 600_000;
+    target.update_gaps(&[], sources, Some(time_ms));
+    let gap = *target.write_evidence(Evidence::default(), time_ms).gaps.first()?;
+    assert_eq!([NodeId(gap.partner)], sources.partners[..]);
+    let page = source.read_gap_page(gap.to_request()).unwrap();
+    let frame_count = page.evidence.runs.len();
+    let page = ReceivedPage { page, source: NodeId(gap.partner), is_last_source: true };
+    target.queue_backfill_page(page, time_ms);
+    assert_eq!(target.write_evidence(Evidence::default(), time_ms).write_error, None);
+    Some(frame_count)
+}
+
+#[test]
+fn missed_batches_are_copied_once_across_restarts() {
+    // The relay's backlog overflows, it restarts, or it never returns. Partner 3 replaces partner 1.
+    for (last_batch, partner) in [(Some((1, 9)), 1), (Some((2, 1)), 3), (None, 1)] {
+        let (_source_directory, _, _, mut source) = create_store();
+        let (directory, _, credentials, mut target) = create_store();
+        let open_target = || open_store(directory.path(), &credentials).unwrap();
+        (1..=8).for_each(|index| write_batch(&mut source, index, (1, index as u64)));
+        (1..=2).for_each(|index| write_batch(&mut target, index, (1, index as u64)));
+        if let Some(batch) = last_batch {
+            write_batch(&mut open_target(), 9, batch);
+        }
+        let sources = build_sources(partner, last_batch.is_none());
+        while copy_gap_page(&source, &mut open_target(), &sources).is_some() {}
+        let mut run_count = 0;
+        let damage = open_target().verify_segments(|section| run_count += section.runs.len());
+        assert_eq!((run_count, damage.unwrap()), (8 + usize::from(last_batch.is_some()), vec![]));
+    }
+}
+
+#[test]
+fn a_repeated_batch_or_the_restart_of_a_relay_copies_nothing() {
+    let (_source_directory, _, _, mut source) = create_store();
+    let (_directory, _, _, mut target) = create_store();
+    for store in [&mut source, &mut target] {
+        for (index, batch) in [(1, (1, 1)), (2, (1, 2)), (1, (1, 1)), (3, (1, 3)), (6, (2, 1))] {
+            write_batch(store, index, batch);
+        }
+    }
+    while let Some(frame_count) = copy_gap_page(&source, &mut target, &build_sources(1, false)) {
+        assert_eq!(frame_count, 0);
+    }
 }

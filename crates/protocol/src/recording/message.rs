@@ -26,6 +26,9 @@ pub enum ToRecorder {
     /// page arrives, and a repeat is answered with `Health`.
     #[prost(int64, tag = 5)]
     BackfillRequest(i64),
+    /// From another recorder. It is repeated and answered like `BackfillRequest`.
+    #[prost(message, tag = 6)]
+    GapRequest(GapRequest),
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]
@@ -45,7 +48,7 @@ pub enum FromRecorder {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct RequestEnvelope {
-    #[prost(oneof = "ToRecorder", tags = "1, 2, 3, 4, 5")]
+    #[prost(oneof = "ToRecorder", tags = "1, 2, 3, 4, 5, 6")]
     message: Option<ToRecorder>,
 }
 
@@ -147,17 +150,34 @@ pub struct RecorderHealth {
     pub is_backfilling: bool,
 }
 
+/// Asks for a page of the batches of `relay` that ended after `from_ms`, up to and including `until_ms`.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct GapRequest {
+    #[prost(uint32, tag = 1)]
+    pub relay: u32,
+    #[prost(int64, tag = 2)]
+    pub from_ms: i64,
+    #[prost(int64, tag = 3)]
+    pub until_ms: i64,
+    /// The end of the page.
+    #[prost(int64, tag = 4)]
+    pub position_ms: i64,
+}
+
 /// All records from `from_ms` until `until_ms`, of every channel and user.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct BackfillPage {
     /// `None` if the store has nothing before `until_ms`.
     #[prost(int64, optional, tag = 1)]
     pub from_ms: Option<i64>,
-    /// The value of `BackfillRequest`.
+    /// The value of `BackfillRequest`, or `GapRequest::position_ms`.
     #[prost(int64, tag = 2)]
     pub until_ms: i64,
     #[prost(message, required, tag = 3)]
     pub evidence: Evidence,
+    /// The request, if it was for a gap. `evidence` is then empty unless it can be from that gap.
+    #[prost(message, optional, tag = 4)]
+    pub gap: Option<GapRequest>,
 }
 
 /// Selects the records of an interval.

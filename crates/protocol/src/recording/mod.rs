@@ -12,8 +12,8 @@ pub use evidence::{
     RevisionRecord,
 };
 pub use message::{
-    BackfillPage, Batch, ClockReply, Damage, FromRecorder, Query, QueryResult, RecorderHealth,
-    StatusRequest, ToRecorder,
+    BackfillPage, Batch, ClockReply, Damage, FromRecorder, GapRequest, Query, QueryResult,
+    RecorderHealth, StatusRequest, ToRecorder,
 };
 use quayvox_routing::{ChannelId, ChannelSlice, Route};
 pub use span::{FRAME_MS, FrameRun, RunBuilder, Source, Span};

@@ -1,4 +1,4 @@
-//! Reads and stores the pages by which a recorder with a new `data_dir` gets its partner's records.
+//! Reads and stores the pages by which a recorder gets its partner's records.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
@@ -8,10 +8,11 @@ use std::path::Path;
 
 use prost::Message;
 use quayvox_node::files::{parse_file, write_private_file};
-use quayvox_protocol::recording::{BackfillPage, Evidence, Span};
+use quayvox_protocol::recording::{BackfillPage, Evidence, GapRequest, Span};
 use quayvox_routing::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::gaps::MAX_RECORD_AGE_MS;
 use super::layout::{MINUTE_MS, list_hours, list_segments};
 use super::{Scan, Store};
 
@@ -64,21 +65,49 @@ pub struct ReceivedPage {
 impl Store {
     /// Returns the newest intact records before `until_ms`.
     pub fn read_backfill_page(&self, until_ms: i64) -> io::Result<BackfillPage> {
+        let from_ms = self.find_page_start(until_ms)?;
+        let evidence = from_ms.map(|from_ms| self.read_records(from_ms..until_ms, |_| true));
+        let evidence = evidence.transpose()?.unwrap_or_default();
+        Ok(BackfillPage { from_ms, until_ms, evidence, gap: None })
+    }
+
+    /// A relay's restart is a gap on each recorder, so a page has records only if this store has a
+    /// batch of the gap.
+    pub fn read_gap_page(&self, gap: GapRequest) -> io::Result<BackfillPage> {
+        let (from_ms, until_ms) = (self.find_page_start(gap.position_ms)?, gap.position_ms);
+        let mut page = BackfillPage { from_ms, until_ms, gap: Some(gap), ..Default::default() };
+        let Some(from_ms) = from_ms else { return Ok(page) };
+        for minute in from_ms / MINUTE_MS..=(from_ms + MAX_RECORD_AGE_MS) / MINUTE_MS {
+            let start_ms = (minute * MINUTE_MS).max(gap.from_ms.saturating_add(1));
+            let interval = start_ms..gap.until_ms.saturating_add(1);
+            let stored = self.read_records(interval, |channel| channel.is_none())?;
+            if stored.coverage.iter().any(|coverage| coverage.relay == gap.relay) {
+                page.evidence = self.read_records(from_ms..until_ms, |_| true)?;
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    fn find_page_start(&self, until_ms: i64) -> io::Result<Option<i64>> {
         let last_minute = until_ms.saturating_sub(1).div_euclid(MINUTE_MS);
         let hours = list_hours(&self.directory)?.into_iter().rev();
         for hour in hours.filter(|hour| hour * 60 <= last_minute) {
             let segments = list_segments(&self.directory, hour)?;
             let mut minutes = segments.iter().map(|(minute, _)| *minute);
             let Some(minute) = minutes.rfind(|minute| *minute <= last_minute) else { continue };
-            let from_ms = (until_ms.min((minute + 1) * MINUTE_MS) - 1) / PAGE_MS * PAGE_MS;
-            let evidence = self.read_records(from_ms..until_ms)?;
-            return Ok(BackfillPage { from_ms: Some(from_ms), until_ms, evidence });
+            return Ok(Some((until_ms.min((minute + 1) * MINUTE_MS) - 1) / PAGE_MS * PAGE_MS));
         }
-        Ok(BackfillPage { until_ms, ..BackfillPage::default() })
+        Ok(None)
     }
 
-    /// Returns the records of `interval` that are in its first minute.
-    fn read_records(&self, interval: Range<i64>) -> io::Result<Evidence> {
+    /// Returns the records of `interval` that are in its first minute, in the sections whose channel
+    /// `is_selected`.
+    fn read_records(
+        &self,
+        interval: Range<i64>,
+        is_selected: fn(Option<u32>) -> bool,
+    ) -> io::Result<Evidence> {
         let minute = interval.start / MINUTE_MS;
         let (mut evidence, mut scan) = (Evidence::default(), Scan::new(&self.keys));
         let segments = list_segments(&self.directory, minute / 60)?;
@@ -91,7 +120,7 @@ impl Store {
                 evidence.append_records(section);
             };
             let file = File::open(self.directory.join(name));
-            scan.read_segment((minute, name), file, |_| true, append_section);
+            scan.read_segment((minute, name), file, is_selected, append_section);
         }
         Ok(evidence)
     }
@@ -100,20 +129,23 @@ impl Store {
     /// must be confirmed.
     pub fn queue_backfill_page(&mut self, received: ReceivedPage, time_ms: i64) {
         let ReceivedPage { mut page, source, is_last_source } = received;
-        if self.backfill.get_position(source) != Some(page.until_ms) {
-            return;
-        }
         let retained = time_ms - self.retention_ms..page.until_ms;
         let position = page.from_ms.filter(|from_ms| retained.contains(from_ms));
-        if let BackfillProgress::Copying { positions, .. } = &mut self.backfill {
+        if let Some(request) = page.gap {
+            if !self.gap_tracker.set_position(source, request, position) {
+                return;
+            }
+        } else if self.backfill.get_position(source) != Some(page.until_ms) {
+            return;
+        } else if let BackfillProgress::Copying { positions, .. } = &mut self.backfill {
             positions.insert(source.0, position);
         }
         if let Some(from_ms) = position {
             // After a read error, a duplicate is better than a gap.
-            let stored = self.read_records(from_ms..page.until_ms).unwrap_or_default();
+            let stored = self.read_records(from_ms..page.until_ms, |_| true).unwrap_or_default();
             drop_stored_records(&mut page.evidence, &stored);
             self.queue_evidence(page.evidence);
-        } else if is_last_source {
+        } else if is_last_source && page.gap.is_none() {
             self.backfill = BackfillProgress::Complete;
         }
     }

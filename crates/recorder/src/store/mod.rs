@@ -2,6 +2,7 @@
 
 mod backfill;
 mod block;
+mod gaps;
 mod keys;
 mod layout;
 mod predecessors;
@@ -14,6 +15,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 pub use backfill::{BackfillProgress, ReceivedPage};
+pub use gaps::{Gap, RecordSources};
 pub use keys::SegmentKeys;
 use prost::Message;
 use quayvox_node::config::RecorderSection;
@@ -23,6 +25,7 @@ use quayvox_protocol::recording::{Damage, Evidence, Query, QueryResult};
 pub use scan::Scan;
 
 use self::block::{BlockId, Header, Section, compute_digest, encode_header};
+use self::gaps::GapTracker;
 use self::layout::*;
 use self::predecessors::{collect_predecessors, store_predecessors};
 use crate::StoreHealth;
@@ -58,6 +61,8 @@ pub struct Store {
     /// Includes the pages in `unwritten`.
     backfill: BackfillProgress,
     stored_backfill: BackfillProgress,
+    gap_tracker: GapTracker,
+    stored_gap_tracker: GapTracker,
 }
 
 impl Store {
@@ -80,6 +85,7 @@ impl Store {
             scan.read_segment((*minute, name), file, |_| false, drop);
         }
         let backfill = BackfillProgress::read_file(directory);
+        let gap_tracker = GapTracker::read_file(directory);
         Ok(Self {
             directory: directory.into(),
             last_block: scan.last_block,
@@ -97,6 +103,8 @@ impl Store {
             listed_authority_id: None,
             stored_backfill: backfill.clone(),
             backfill,
+            stored_gap_tracker: gap_tracker.clone(),
+            gap_tracker,
         })
     }
 
@@ -113,7 +121,10 @@ impl Store {
                 format!("free space is below recorder.min_free_mb, at {free_bytes} bytes");
             Err(io::Error::new(ErrorKind::StorageFull, message))
         } else {
-            self.write_blocks().and(listed).and_then(|()| self.store_backfill_progress())
+            self.write_blocks()
+                .and(listed)
+                .and_then(|()| self.store_backfill_progress())
+                .and_then(|()| self.store_gaps())
         };
         let is_recent = |minute: &i64| (time_ms / MINUTE_MS - minute).abs() <= OPEN_MINUTES;
         self.open_segments.retain(|minute, _| is_recent(minute));
@@ -129,6 +140,7 @@ impl Store {
                 < bytes_per_minute * WARNING_MINUTES,
             free_bytes,
             backfill: self.stored_backfill.clone(),
+            gaps: self.stored_gap_tracker.gaps.clone(),
         }
     }
 

@@ -86,6 +86,9 @@ def check_selection(history: History) -> Iterator[str]:
             if kind == "view_applied":
                 user = routes[event.fields["version"]][talker]
                 right_id = right_id or user.right_ids[chosen_channel]
+                # A former channel that the talker has beside the selected one is no fallback.
+                if chosen_channel in user.channels:
+                    chosen_channel = user.resolve_selection(right_id, chosen_channel)
             elif kind == "command":
                 command = event.fields["command"]
             elif kind in ("started", "channel_selected", "channel_deselected"):
@@ -96,6 +99,8 @@ def check_selection(history: History) -> Iterator[str]:
                 expected = user.resolve_selection(right_id, chosen_channel)
                 if not channel == expected == announced_channel:
                     yield f"{event}: expected {expected!r}, announced {announced_channel!r}"
+                elif kind == "burst_started":
+                    chosen_channel, right_id = channel, user.right_ids[channel]
 
 
 def collect_bursts(history: History, talker: str) -> list[Interval]:

@@ -269,3 +269,16 @@ def test_a_move_that_the_next_one_replaces_has_no_undo(console, crew):
         console.move_selection(target)
         console.expect_change(f"to {target}")
     expect(console.page.get_by_role("button", name="Undo")).to_have_count(1)
+
+
+def test_a_listener_does_not_hide_that_a_priority_crew_stays(console, cluster, crew):
+    cluster.apply_operations(
+        {"op": "join", "user": crew.listener, "channel": crew.channel, "listen_only": True},
+        {"op": "update_channel", "channel": crew.channel, "priority": True},
+    )
+    expect(console.find_region(crew.channel)).to_contain_text("Priority")
+    console.search_board(crew.channel)
+    console.page.keyboard.type("\nm")
+    console.submit_dialog(name=crew.other_channel)
+    expect(console.dialog.get_by_role("alert")).to_contain_text("Tick a channel to leave")
+    assert console.write_paths == []

@@ -475,3 +475,44 @@ def test_the_end_of_a_session_with_voice_sounds_an_alarm(cluster, voice, sound, 
     # A cue of the previous page has ended by then.
     time.sleep(1)
     wait_until(lambda: measure_tone(sound.record_loudspeaker(BROWSER, 0.5), 660) > HEARD_RMS)
+
+
+@pytest.mark.parametrize("keeps_other_channel", [True, False])
+def test_a_new_tab_does_not_select_a_former_talk_channel(voice, crew, keeps_other_channel):
+    voice.listen_to(crew.other_channel)
+    voice.select_channel(crew.other_channel)
+    if not keeps_other_channel:
+        voice.find_channel(crew.other_channel).get_by_label("Stop listening").click()
+        expect(voice.talk_button).to_contain_text("No talk channel")
+    voice.page.add_init_script(
+        "for (const key of Object.keys(sessionStorage))"
+        " if (key.startsWith('quayvox-voice-state')) sessionStorage.removeItem(key)"
+    )
+    voice.page.reload()
+    expect(voice.find_channel(crew.channel)).to_be_visible()
+    expect(voice.talk_button).to_contain_text("No talk channel")
+    voice.select_channel(crew.channel)
+
+
+def test_the_voice_bar_is_true_for_a_device_with_no_holder(cluster, voice, crew):
+    label = f"A{crew.suffix}"
+    cluster.apply_operations({"op": "add_device", "label": label, "site": "site-0"})
+    token = cluster.run_ctl("device", "enrol", label)["token"]
+    with cluster.run_headset(label, token) as device:
+        device.send_command("emergency")
+        Console(voice.page).attention.get_by_role("button", name="Answer").click()
+        expect(voice.talk_button).to_contain_text(f"Emergency: {label}")
+        voice.click_button("Acknowledge")
+        with hold_talk_button(voice):
+            expect(voice.talk_button).to_contain_text(f"{label} cannot hear you")
+        expect(voice.controls).to_contain_text(f"Acknowledged: {label}")
+
+
+def test_the_talk_button_says_that_the_sender_is_offline(voice, crew, other_native):
+    other_native.send_command("emergency")
+    Console(voice.page).attention.get_by_role("button", name="Answer").click()
+    expect(voice.talk_button).to_contain_text(f"Emergency: {crew.listener}")
+    expect(voice.talk_button).not_to_contain_text("offline")
+    voice.click_button("Acknowledge")
+    other_native.process.kill()
+    expect(voice.talk_button).to_contain_text(f"{crew.listener} (offline)")

@@ -127,6 +127,20 @@ export function planMove(memberships, leaving, to) {
 }
 
 /**
+ * Returns whether a move would change nothing, or would leave a selected speaker outside `to`.
+ * @param {Membership[]} memberships
+ * @param {Set<string>} changedNames
+ * @param {Channel} to
+ */
+export function needsSource(memberships, changedNames, to) {
+  const others = memberships.filter(({ channel }) => channel.id !== to.id);
+  if (changedNames.size === 0) return others.length > 0;
+  return others
+    .filter(hasSpeakRight)
+    .some(({ user }) => !user.isBrowser && !user.channels.includes(to.id) && !changedNames.has(user.name));
+}
+
+/**
  * Asks first if a join would change the speak right of someone who is in `to` already.
  * @param {Membership[]} memberships
  * @param {Channel} to

@@ -15,6 +15,7 @@ import {
   isRetainedByDefault,
   listNames,
   listUnselectedNames,
+  needsSource,
   planMove,
   selectLeaving,
 } from "./memberships.js";
@@ -212,10 +213,10 @@ export class Selection {
             }));
       const changedNames = new Set(operations.map(({ user }) => user));
       const changed = memberships.filter(({ user }) => changedNames.has(user.name));
+      if (needsSource(memberships, changedNames, to))
+        throw new Error("Tick a channel to leave, or use Join.");
       if (operations.length > 0)
         await submitFromDialog(describeChange(verb, changed, ` to ${to.name}`), operations);
-      else if (memberships.some(({ channel }) => channel.id !== to.id))
-        throw new Error("Tick a channel to leave, or use Join.");
       this.clearAll();
     });
   }

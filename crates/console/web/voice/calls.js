@@ -24,6 +24,10 @@ export function showCallDialog() {
   return showDialog("Private call", fields, "Call", ({ name }) => sendTalkCommand(`call ${name}`));
 }
 
+/** @param {string | null} name A user's name, or the label of a device with no holder. */
+export const listAlertsOf = (name) =>
+  store.alerts.filter((alert) => (store.users.get(alert.user)?.name ?? alert.user_name) === name);
+
 /**
  * @param {import("./client.js").HeadsetStatus} status
  * @returns {Conversation[]}
@@ -31,7 +35,7 @@ export function showCallDialog() {
 export function listConversations({ channels, call, emergencies }) {
   /** @param {string | null} name */
   function isAcknowledged(name) {
-    const alerts = store.alerts.filter((alert) => store.users.get(alert.user)?.name === name);
+    const alerts = listAlertsOf(name);
     return (
       alerts.length > 0 && alerts.every((alert) => alert.acknowledged_by) && !emergencies.includes(name ?? "")
     );

@@ -4,7 +4,7 @@ import { takeLinkParameter } from "../api.js";
 import { createButton, createElement, setText } from "../dom.js";
 import { store } from "../store.js";
 import { createAlarmBanner, startVoiceAlarm } from "./alarm.js";
-import { showCallDialog } from "./calls.js";
+import { listAlertsOf, showCallDialog } from "./calls.js";
 import { createChannelList, showListenDialog } from "./channels.js";
 import {
   adoptMovedState,
@@ -31,10 +31,22 @@ function setVoiceEnabled(isEnabled) {
 
 const getTalkControlName = () => getSettings().talkControl.replace(/^(Key|Digit)/, "");
 
+/** @param {string} name */
+const isOffline = (name) =>
+  store.isLive && ![...store.presence.keys()].some((id) => store.users.get(id)?.name === name);
+
+/** @param {string} name */
+const isUnheldDevice = (name) =>
+  listAlertsOf(name)
+    .slice(-1)
+    .some(({ user }) => !store.users.has(user));
+
 /** @param {import("./client.js").HeadsetStatus} status */
 function describeTalkTarget({ channels, call }) {
   const channel = channels.find(({ is_selected }) => is_selected);
-  if (channel?.emergency_of) return `Emergency: ${channel.emergency_of}`;
+  const sender = channel?.emergency_of;
+  if (sender)
+    return `Emergency: ${sender}${isOffline(sender) && !isUnheldDevice(sender) ? " (offline)" : ""}`;
   return call?.has_talk_button
     ? `Call: ${call.user}`
     : channel && [channel.name, ...channel.patched_with].join(" + ");
@@ -47,10 +59,9 @@ function describeTalkTarget({ channels, call }) {
 function explainTalkFailure({ is_microphone_lost, channels, call }) {
   if (findProblem()?.title === "Cannot hear or talk") return "Cannot talk: voice has stopped";
   if (is_microphone_lost || voice.client?.devices.microphoneProblem) return "Cannot talk: no microphone";
-  if (!call?.has_talk_button || channels.some((channel) => channel.is_selected && channel.emergency_of))
-    return "";
-  const isOnline = [...store.presence.keys()].some((id) => store.users.get(id)?.name === call.user);
-  return store.isLive && !isOnline ? `Cannot talk: ${call.user} is offline` : "";
+  const sender = channels.find(({ is_selected }) => is_selected)?.emergency_of;
+  if (sender) return isUnheldDevice(sender) ? `${sender} cannot hear you: nobody is signed in` : "";
+  return call?.has_talk_button && isOffline(call.user) ? `Cannot talk: ${call.user} is offline` : "";
 }
 
 /** @param {AbortSignal} signal */

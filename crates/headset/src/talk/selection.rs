@@ -1,7 +1,7 @@
 //! The channel of the next burst. See `journal/talk-selection.md`.
 
 use quayvox_audio::Cue;
-use quayvox_routing::{ChannelId, RightId, Version, View};
+use quayvox_routing::{ChannelId, RightId, UserKind, Version, View};
 
 use crate::outputs::Outputs;
 use crate::stored_state::StateStore;
@@ -130,7 +130,9 @@ impl Selection {
     /// Finds the stored selection in `view`, and announces the result if it has changed.
     pub fn apply_view(&mut self, view: &View, store: &mut StateStore, outputs: &mut Outputs) {
         let is_first_view = !std::mem::replace(&mut self.has_view, true);
-        let crew_channel = view.iter_talk_channels().find(|slice| !slice.priority);
+        // A browser keeps the speak rights of its former talk channels, and shares them with other tabs.
+        let has_default = view.user.kind != UserKind::Browser;
+        let crew_channel = view.iter_talk_channels().find(|slice| has_default && !slice.priority);
         let default = crew_channel.and_then(|slice| SelectionRecord::new(view, slice.id));
         let right_count = view.iter_talk_channels().count();
         let was_outdated = store.get_record().is_selection_outdated;
@@ -152,8 +154,9 @@ impl Selection {
         let channel = match stored {
             Some(selection) => selection.find_channel(view),
             // An announcer's headset starts on its priority channel, but no view moves it onto one.
-            None => (view.iter_talk_channels().map(|slice| slice.id))
-                .find(|id| (is_first_view && right_count == 1) || self.channel == Some(*id)),
+            None => (view.iter_talk_channels().map(|slice| slice.id)).find(|id| {
+                (has_default && is_first_view && right_count == 1) || self.channel == Some(*id)
+            }),
         };
         // After a move, a new right on the former channel is no replacement for the selected one.
         if let Some(current) = channel.and_then(|id| SelectionRecord::new(view, id))

@@ -202,6 +202,7 @@ impl Recorder {
                 self.pending_query_count -= 1;
                 match result {
                     Ok(page) => {
+                        self.has_found_damage |= page.has_damage;
                         let message = FromRecorder::BackfillPage(page).into_bytes();
                         self.commands.push_back(TransportCommand::SendBulk { connection, message });
                     }

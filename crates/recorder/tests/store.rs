@@ -2,6 +2,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use quayvox_node::Credentials;
+use quayvox_node::config::RecorderSection;
 use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_protocol::recording::*;
 use quayvox_protocol::transport::Identity;
@@ -344,4 +345,27 @@ fn a_repeated_batch_or_the_restart_of_a_relay_copies_nothing() {
     while let Some(frame_count) = copy_gap_page(&source, &mut target, &build_sources(1, false)) {
         assert_eq!(frame_count, 0);
     }
+}
+
+#[test]
+fn a_longer_retention_is_inherited_unless_another_is_configured() {
+    let (directory, _, credentials, _) = create_store();
+    let open_source = |retention_days| {
+        let config = RecorderSection { retention_days, ..Default::default() };
+        let keys = SegmentKeys::from_credentials(&credentials).unwrap();
+        Store::open(directory.path(), keys, &config).unwrap()
+    };
+    let now_ms = START_MS + 40 * DAY_MS;
+    let is_frame_kept = |store: &mut Store| {
+        write_frame(store, now_ms, now_ms);
+        store.remove_expired_hour().unwrap();
+        query_frames(store).0 == [0]
+    };
+    write_frame(&mut open_source(Some(365)), START_MS, START_MS);
+    assert!(is_frame_kept(&mut open_source(None)));
+    let (target_directory, _, target_credentials, mut target) = create_store();
+    write_frame(&mut target, now_ms, now_ms);
+    while copy_page(&open_source(None), &mut target, now_ms) {}
+    assert!(is_frame_kept(&mut open_store(target_directory.path(), &target_credentials).unwrap()));
+    assert!(!is_frame_kept(&mut open_source(Some(30))));
 }

@@ -178,6 +178,12 @@ pub struct BackfillPage {
     /// The request, if it was for a gap. `evidence` is then empty unless it can be from that gap.
     #[prost(message, optional, tag = 4)]
     pub gap: Option<GapRequest>,
+    /// The sender's retention; 0 in the page of a gap.
+    #[prost(uint32, tag = 5)]
+    pub retention_days: u32,
+    /// The sender has omitted records that fail verification.
+    #[prost(bool, tag = 6)]
+    pub has_damage: bool,
 }
 
 /// Selects the records of an interval.

@@ -67,8 +67,9 @@ impl Store {
     pub fn read_backfill_page(&self, until_ms: i64) -> io::Result<BackfillPage> {
         let from_ms = self.find_page_start(until_ms)?;
         let evidence = from_ms.map(|from_ms| self.read_records(from_ms..until_ms, |_| true));
-        let evidence = evidence.transpose()?.unwrap_or_default();
-        Ok(BackfillPage { from_ms, until_ms, evidence, gap: None })
+        let (evidence, has_damage) = evidence.transpose()?.unwrap_or_default();
+        let retention_days = self.retention.days;
+        Ok(BackfillPage { from_ms, until_ms, evidence, gap: None, retention_days, has_damage })
     }
 
     /// A relay's restart is a gap on each recorder, so a page has records only if this store has a
@@ -80,9 +81,10 @@ impl Store {
         for minute in from_ms / MINUTE_MS..=(from_ms + MAX_RECORD_AGE_MS) / MINUTE_MS {
             let start_ms = (minute * MINUTE_MS).max(gap.from_ms.saturating_add(1));
             let interval = start_ms..gap.until_ms.saturating_add(1);
-            let stored = self.read_records(interval, |channel| channel.is_none())?;
+            let (stored, _) = self.read_records(interval, |channel| channel.is_none())?;
             if stored.coverage.iter().any(|coverage| coverage.relay == gap.relay) {
-                page.evidence = self.read_records(from_ms..until_ms, |_| true)?;
+                (page.evidence, page.has_damage) =
+                    self.read_records(from_ms..until_ms, |_| true)?;
                 break;
             }
         }
@@ -102,12 +104,12 @@ impl Store {
     }
 
     /// Returns the records of `interval` that are in its first minute, in the sections whose channel
-    /// `is_selected`.
+    /// `is_selected`, and whether any of that minute are damaged.
     fn read_records(
         &self,
         interval: Range<i64>,
         is_selected: fn(Option<u32>) -> bool,
-    ) -> io::Result<Evidence> {
+    ) -> io::Result<(Evidence, bool)> {
         let minute = interval.start / MINUTE_MS;
         let (mut evidence, mut scan) = (Evidence::default(), Scan::new(&self.keys));
         let segments = list_segments(&self.directory, minute / 60)?;
@@ -122,14 +124,15 @@ impl Store {
             let file = File::open(self.directory.join(name));
             scan.read_segment((minute, name), file, is_selected, append_section);
         }
-        Ok(evidence)
+        Ok((evidence, !scan.collect_damage(|other| other == minute).is_empty()))
     }
 
     /// Leaves the records of a page to the next write, unless it is not the next page. `time_ms`
     /// must be confirmed.
     pub fn queue_backfill_page(&mut self, received: ReceivedPage, time_ms: i64) {
         let ReceivedPage { mut page, source, is_last_source } = received;
-        let retained = time_ms - self.retention_ms..page.until_ms;
+        self.retention.inherit_days(page.retention_days);
+        let retained = time_ms - self.get_retention_ms()..page.until_ms;
         let position = page.from_ms.filter(|from_ms| retained.contains(from_ms));
         if let Some(request) = page.gap {
             if !self.gap_tracker.set_position(source, request, position) {
@@ -142,7 +145,8 @@ impl Store {
         }
         if let Some(from_ms) = position {
             // After a read error, a duplicate is better than a gap.
-            let stored = self.read_records(from_ms..page.until_ms, |_| true).unwrap_or_default();
+            let (stored, _) =
+                self.read_records(from_ms..page.until_ms, |_| true).unwrap_or_default();
             drop_stored_records(&mut page.evidence, &stored);
             self.queue_evidence(page.evidence);
         } else if is_last_source && page.gap.is_none() {

@@ -154,12 +154,12 @@ impl Store {
         sources: &RecordSources,
         confirmed_time_ms: Option<i64>,
     ) {
-        let tracker = &mut self.gap_tracker;
+        let (retention_ms, tracker) = (self.get_retention_ms(), &mut self.gap_tracker);
         coverage.iter().for_each(|coverage| tracker.add_coverage(&sources.partners, coverage));
         if let Some(time_ms) = confirmed_time_ms {
             tracker.add_silent_relays(sources, time_ms - MAX_DELIVERY_DELAY_MS);
             tracker.reassign_gaps(&sources.partners);
-            tracker.gaps.retain(|gap| gap.position_ms > time_ms - self.retention_ms);
+            tracker.gaps.retain(|gap| gap.position_ms > time_ms - retention_ms);
         }
     }
 

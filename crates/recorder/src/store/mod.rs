@@ -6,6 +6,7 @@ mod gaps;
 mod keys;
 mod layout;
 mod predecessors;
+mod retention;
 mod scan;
 
 use std::collections::BTreeMap;
@@ -28,9 +29,9 @@ use self::block::{BlockId, Header, Section, compute_digest, encode_header};
 use self::gaps::GapTracker;
 use self::layout::*;
 use self::predecessors::{collect_predecessors, store_predecessors};
+use self::retention::Retention;
 use crate::StoreHealth;
 
-const DEFAULT_RETENTION_DAYS: u32 = 30;
 /// Leaves space for the other programs of the host.
 const DEFAULT_MIN_FREE_MB: u64 = 100;
 const DAY_MS: i64 = 86_400_000;
@@ -44,7 +45,7 @@ const OPEN_MINUTES: i64 = 2;
 pub struct Store {
     directory: PathBuf,
     pub(crate) keys: SegmentKeys,
-    retention_ms: i64,
+    retention: Retention,
     min_free_bytes: u64,
     /// The `time_ms` of the last write.
     time_ms: i64,
@@ -72,8 +73,10 @@ impl Store {
         mut keys: SegmentKeys,
         config: &RecorderSection,
     ) -> anyhow::Result<Self> {
-        let retention_days = config.retention_days.unwrap_or(DEFAULT_RETENTION_DAYS);
-        anyhow::ensure!(retention_days > 0, "recorder.retention_days must be at least 1, got 0");
+        anyhow::ensure!(
+            config.retention_days != Some(0),
+            "recorder.retention_days must be at least 1, got 0"
+        );
         claim_directory(directory, keys.cluster)?;
         collect_predecessors(directory, &mut keys)?;
         let mut scan = Scan::new(&keys);
@@ -90,7 +93,7 @@ impl Store {
             directory: directory.into(),
             last_block: scan.last_block,
             keys,
-            retention_ms: i64::from(retention_days) * DAY_MS,
+            retention: Retention::new(directory, config.retention_days),
             min_free_bytes: config
                 .min_free_mb
                 .unwrap_or(DEFAULT_MIN_FREE_MB)
@@ -114,8 +117,8 @@ impl Store {
         self.start_backfill(&evidence);
         self.queue_evidence(evidence);
         let free_bytes = read_available_space(&self.directory).unwrap_or(u64::MAX);
-        // A successor cannot verify any file without this small one, so it may use the reserve.
-        let listed = self.update_predecessors();
+        // A successor loses recordings without these small files, so they may use the reserve.
+        let listed = self.update_predecessors().and(self.retention.write_file(&self.directory));
         let result = if free_bytes < self.min_free_bytes {
             let message =
                 format!("free space is below recorder.min_free_mb, at {free_bytes} bytes");
@@ -162,13 +165,17 @@ impl Store {
     /// Drops headsets' records that have expired, or that only a faulty clock can date. `time_ms` must
     /// be confirmed.
     pub fn drop_misdated_reports(&self, evidence: &mut Evidence, time_ms: i64) {
-        let valid_times = time_ms - self.retention_ms..time_ms + DAY_MS;
+        let valid_times = time_ms - self.get_retention_ms()..time_ms + DAY_MS;
         evidence.receipts.retain(|receipt| valid_times.contains(&receipt.span.time_ms));
         evidence.alarms.retain(|alarm| valid_times.contains(&alarm.time_ms));
     }
 
+    fn get_retention_ms(&self) -> i64 {
+        i64::from(self.retention.days) * DAY_MS
+    }
+
     fn get_first_retained_hour(&self) -> i64 {
-        (self.time_ms - self.retention_ms) / MINUTE_MS / 60
+        (self.time_ms - self.get_retention_ms()) / MINUTE_MS / 60
     }
 
     /// Deletes the oldest hour, if all of it was past the retention at the last write.
@@ -179,6 +186,9 @@ impl Store {
         }
         // After an error, the next attempt is an hour later.
         self.oldest_hour = first_retained;
+        // Files may have been moved here since the start.
+        self.retention.read_file(&self.directory)?;
+        let first_retained = self.get_first_retained_hour();
         if let Some(&hour) =
             list_hours(&self.directory)?.first().filter(|hour| **hour < first_retained)
         {

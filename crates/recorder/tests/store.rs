@@ -119,8 +119,15 @@ fn a_write_that_a_crash_interrupted_is_no_damage() {
     write_frame(&mut store, START_MS, START_MS);
     let path = &list_segments(directory.path())[0];
     let confirmed_size = fs::read(path).unwrap().len();
+    let last_block_path = directory.path().join("last_block");
+    let last_block = fs::read(&last_block_path).unwrap();
     write_frame(&mut store, START_MS + 1, START_MS);
     let whole = fs::read(path).unwrap();
+    fs::write(path, &whole[..confirmed_size]).unwrap();
+    assert_eq!(query_frames(&store), (vec![0], true), "the block was confirmed");
+    // A crash precedes the update of this file, and ends the process.
+    fs::write(last_block_path, last_block).unwrap();
+    let store = open_store(directory.path(), &credentials).unwrap();
     for size in confirmed_size..whole.len() {
         fs::write(path, &whole[..size]).unwrap();
         assert_eq!(query_frames(&store), (vec![0], false), "size {size}");
@@ -229,7 +236,6 @@ fn the_files_of_replaced_recorders_verify_after_each_rotation_of_the_ca() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn the_deletion_of_the_newest_file_is_reported_after_a_restart() {
     let (directory, _, credentials, mut store) = create_store();
     write_frame(&mut store, START_MS, START_MS);
@@ -237,7 +243,11 @@ fn the_deletion_of_the_newest_file_is_reported_after_a_restart() {
     fs::remove_file(&list_segments(directory.path())[1]).unwrap();
     let (times, has_damage) = query_frames(&open_store(directory.path(), &credentials).unwrap());
     assert_eq!(times, [0]);
-    assert!(has_damage, "known issue: the deletion is not reported");
+    assert!(has_damage, "the deletion is not reported");
+    let mut store = open_store(directory.path(), &credentials).unwrap();
+    assert_eq!(store.verify_segments(drop).unwrap().len(), 1);
+    write_frame(&mut store, START_MS + 120_000, START_MS);
+    assert_eq!(query_frames(&store), (vec![0, 120_000], true));
 }
 
 /// Copies one page at `time_ms`, and returns whether one was missing.

@@ -4,6 +4,7 @@ mod backfill;
 mod block;
 mod gaps;
 mod keys;
+mod last_block;
 mod layout;
 mod predecessors;
 mod retention;
@@ -27,6 +28,7 @@ pub use scan::Scan;
 
 use self::block::{BlockId, Header, Section, compute_digest, encode_header};
 use self::gaps::GapTracker;
+use self::last_block::{read_last_block, write_last_block};
 use self::layout::*;
 use self::predecessors::{collect_predecessors, store_predecessors};
 use self::retention::Retention;
@@ -91,7 +93,7 @@ impl Store {
         let gap_tracker = GapTracker::read_file(directory);
         Ok(Self {
             directory: directory.into(),
-            last_block: scan.last_block,
+            last_block: read_last_block(directory, &keys).or(scan.last_block),
             keys,
             retention: Retention::new(directory, config.retention_days),
             min_free_bytes: config
@@ -237,6 +239,7 @@ impl Store {
         }
         // Earlier hours have expired, perhaps under another retention.
         let oldest_hour = list_hours(&self.directory).unwrap_or_default().first().copied();
+        scan.require_block(self.last_block.clone().filter(|_| oldest_hour.is_some()));
         let damage = scan
             .collect_damage(|minute| Some(minute / 60) >= oldest_hour && minutes.contains(&minute));
         QueryResult { id: query.id, evidence, damage, ..QueryResult::default() }
@@ -251,6 +254,7 @@ impl Store {
         }
         // A running recorder has since deleted expired hours, and written blocks that the scan has missed.
         let hours = list_hours(&self.directory)?;
+        scan.require_block(self.last_block.clone().filter(|_| !hours.is_empty()));
         for minute in scan.collect_incomplete_minutes() {
             for (_, name) in list_segments(&self.directory, minute / 60)?
                 .iter()
@@ -340,7 +344,9 @@ impl Store {
             return Err(error);
         }
         *self.written_sizes.entry(minute).or_default() += bytes.len() as u64;
-        self.last_block = Some(BlockId { minute, digest });
+        let id = self.last_block.insert(BlockId { minute, digest }).clone();
+        // The block is stored, so an error must not repeat it.
+        let _ = write_last_block(&self.directory, &self.keys, id);
         self.open_segments.insert(minute, (name, file));
         Ok(())
     }

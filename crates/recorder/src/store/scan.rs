@@ -8,6 +8,7 @@ use quayvox_protocol::recording::{Damage, Evidence};
 
 use super::SegmentKeys;
 use super::block::{BlockId, BlockReader, ReadBlockError};
+use super::layout::format_hour;
 
 /// Collects the damage in a set of files, missing blocks included.
 pub struct Scan<'a> {
@@ -15,6 +16,7 @@ pub struct Scan<'a> {
     seen_blocks: BTreeSet<BlockId>,
     /// Each block that another names as its predecessor, with the file of that other.
     predecessors: Vec<(BlockId, String)>,
+    required_block: Option<BlockId>,
     pub(super) last_block: Option<BlockId>,
     /// The first cause for each file.
     damage: BTreeMap<String, String>,
@@ -23,7 +25,7 @@ pub struct Scan<'a> {
 impl<'a> Scan<'a> {
     pub fn new(keys: &'a SegmentKeys) -> Self {
         let (seen_blocks, predecessors, last_block, damage) = Default::default();
-        Self { keys, seen_blocks, predecessors, last_block, damage }
+        Self { keys, seen_blocks, predecessors, required_block: None, last_block, damage }
     }
 
     pub(super) fn report_damage(&mut self, name: &str, cause: impl ToString) {
@@ -66,6 +68,11 @@ impl<'a> Scan<'a> {
         }
     }
 
+    /// Reports the absence of the newest block `id` as damage to the directory of its hour.
+    pub(super) fn require_block(&mut self, id: Option<BlockId>) {
+        self.required_block = id;
+    }
+
     /// Returns the minutes of the predecessors that were not read.
     pub(super) fn collect_incomplete_minutes(&self) -> BTreeSet<i64> {
         let missing = self.predecessors.iter().filter(|(id, _)| !self.seen_blocks.contains(id));
@@ -89,6 +96,12 @@ impl<'a> Scan<'a> {
             if is_scanned(id.minute) && !self.seen_blocks.contains(&id) {
                 self.report_damage(&name, "the block before one of its blocks is missing");
             }
+        }
+        if let Some(id) = self.required_block.take()
+            && is_scanned(id.minute)
+            && !self.seen_blocks.contains(&id)
+        {
+            self.report_damage(&format_hour(id.minute / 60), "its newest block is missing");
         }
         self.damage.into_iter().map(|(file, cause)| Damage { file, cause }).collect()
     }

@@ -1,10 +1,8 @@
 //! The connection on which a recorder asks its partners for the records that it lacks.
 
-use std::collections::BTreeSet;
-
 use quayvox_protocol::recording::ToRecorder;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
-use quayvox_routing::{Node, NodeId, Role, SiteId, Topology};
+use quayvox_routing::{Node, NodeId, Role, Topology};
 
 #[derive(Default)]
 pub(crate) struct PartnerLink {
@@ -52,11 +50,6 @@ impl PartnerLink {
     }
 }
 
-/// Returns the sites whose relays send to `recorder`.
-fn collect_recorded_sites(recorder: NodeId, topology: &Topology) -> BTreeSet<SiteId> {
-    iter_sending_relays(recorder, topology).map(|relay| relay.site).collect()
-}
-
 pub(crate) fn iter_sending_relays(
     recorder: NodeId,
     topology: &Topology,
@@ -66,13 +59,14 @@ pub(crate) fn iter_sending_relays(
     })
 }
 
-/// Yields the other recorders that are at the same site or record a same site, in the order of their ids.
+/// Yields the other recorders of the same site, in the order of their ids. If any relay uses a remote
+/// recorder, it yields all: that selection depends on node ids, so each replacement can change it.
 pub(crate) fn iter_partners(recorder: NodeId, topology: &Topology) -> impl Iterator<Item = &Node> {
     let site = topology.nodes.get(&recorder).map(|node| node.site);
-    let sites = collect_recorded_sites(recorder, topology);
+    let has_remote_selection = topology.iter_nodes(Role::Relay).any(|relay| {
+        topology.select_recorders(relay.id).iter().any(|selected| selected.site != relay.site)
+    });
     topology.iter_nodes(Role::Recorder).filter(move |other| {
-        other.id != recorder
-            && (Some(other.site) == site
-                || !collect_recorded_sites(other.id, topology).is_disjoint(&sites))
+        other.id != recorder && (Some(other.site) == site || has_remote_selection)
     })
 }

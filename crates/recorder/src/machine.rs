@@ -1,6 +1,6 @@
 //! The recorder's connections, and the order of its writes and confirmations.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +42,7 @@ pub enum Job {
         /// Only with a confirmed `time_ms`.
         backfill_page: Option<Box<ReceivedPage>>,
         sources: RecordSources,
+        removed_key_hashes: BTreeSet<Vec<u8>>,
     },
     Query(ConnectionId, Query),
     ReadBackfillPage(ConnectionId, i64),
@@ -95,6 +96,8 @@ pub struct Recorder {
     pending_query_count: usize,
     store_health: StoreHealth,
     has_found_damage: bool,
+    /// See [`StatusRequest::removed_key_hashes`].
+    removed_key_hashes: BTreeSet<Vec<u8>>,
     partner: PartnerLink,
     /// Waits for the next write.
     backfill_page: Option<ReceivedPage>,
@@ -123,6 +126,7 @@ impl Recorder {
             pending_query_count: 0,
             store_health: StoreHealth::default(),
             has_found_damage: false,
+            removed_key_hashes: BTreeSet::new(),
             partner: PartnerLink::default(),
             backfill_page: None,
             backfill_reported_at: now + RELAY_TIMEOUT,
@@ -383,6 +387,7 @@ impl Recorder {
         } else if !request.is_unconfirmed {
             self.time.record_legacy_sample(now, request.time_ms);
         }
+        self.removed_key_hashes.extend(request.removed_key_hashes.into_iter().map(Vec::from));
         if let Some(topology) = request.topology.and_then(|bytes| Topology::decode(&bytes).ok()) {
             self.adopt_topology(now, topology.into());
         }
@@ -412,6 +417,7 @@ impl Recorder {
             time_ms: self.time.get_time_ms(now),
             removes_expired: self.time.is_confirmed(),
             backfill_page: self.backfill_page.take().map(Box::new),
+            removed_key_hashes: std::mem::take(&mut self.removed_key_hashes),
             sources: RecordSources {
                 partners: iter_partners(self.node, &self.topology).map(|node| node.id).collect(),
                 relays: (self.relay_deadlines.iter())

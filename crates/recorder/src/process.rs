@@ -132,7 +132,15 @@ fn run_jobs(
             Job::ReadGapPage(connection, request) => {
                 JobResult::BackfillPageRead(connection, store.read_gap_page(request))
             }
-            Job::Write { mut evidence, time_ms, removes_expired, backfill_page, sources } => {
+            Job::Write {
+                mut evidence,
+                time_ms,
+                removes_expired,
+                backfill_page,
+                sources,
+                removed_key_hashes,
+            } => {
+                store.trust_key_hashes(removed_key_hashes);
                 if let Some(page) = backfill_page {
                     store.queue_backfill_page(*page, time_ms);
                 }

@@ -219,7 +219,7 @@ impl ClientThread {
             }
             let state = control.get_state();
             resolver.update_addresses(state.get_topology(), self.event_loop.get_transport());
-            connections.request_statuses(self.clock.now(), state.get_topology(), &state.clock);
+            connections.request_statuses(self.clock.now(), &state);
             state.recorders.store(connections.collect_reports().into());
             drop(state);
             self.event_loop.run_once(&mut machine, CREDENTIALS_INTERVAL)?;

@@ -9,10 +9,10 @@ use quayvox_protocol::recording::{
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
-use quayvox_routing::{NodeId, Role, Topology};
+use quayvox_routing::{NodeId, Role};
 use tokio::sync::oneshot;
 
-use crate::cluster_clock::ClusterClock;
+use crate::state::NodeState;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -63,11 +63,12 @@ impl RecorderConnections {
         self.commands.push_back(TransportCommand::Send { connection: link.connection, message });
     }
 
-    /// If it is due, dials each recorder of `topology`, or sends it the time and any newer topology.
-    pub fn request_statuses(&mut self, now: LocalTime, topology: &Topology, clock: &ClusterClock) {
+    /// If it is due, dials each recorder, or sends it the time and any newer topology.
+    pub fn request_statuses(&mut self, now: LocalTime, state: &NodeState) {
         if !std::mem::take(&mut self.is_status_due) {
             return;
         }
+        let (topology, clock) = (state.get_topology(), &state.clock);
         self.links.retain(|node, link| {
             let &mut Link::Open(OpenLink { connection, heard_at, .. }) = link else { return true };
             let is_kept = topology.nodes.contains_key(node) && now < heard_at + SILENCE_TIMEOUT;
@@ -93,7 +94,15 @@ impl RecorderConnections {
                 });
                 let time_ms = clock.get_time().as_millisecond();
                 let is_unconfirmed = echoed_micros.is_none();
-                let request = StatusRequest { time_ms, topology, echoed_micros, is_unconfirmed };
+                let removed_key_hashes =
+                    state.certificates.collect_removed_recorder_keys(&state.snapshot);
+                let request = StatusRequest {
+                    time_ms,
+                    topology,
+                    echoed_micros,
+                    is_unconfirmed,
+                    removed_key_hashes,
+                };
                 let message = ToRecorder::StatusRequest(request).into_bytes();
                 self.commands.push_back(TransportCommand::Send { connection, message });
             }

@@ -205,6 +205,7 @@ pub(super) fn build_record(
         expires_at_ms: jiff::Timestamp::try_from(expires_at).unwrap_or_default().as_millisecond(),
         issuer_id: issuer.id,
         trusted_ids: trusted.collect_ids(),
+        is_recorder: matches!(identity, Identity::Recorder(_)),
     })
 }
 

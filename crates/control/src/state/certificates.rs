@@ -65,6 +65,9 @@ pub struct CertificateRecord {
     /// The ids of the CAs that the device trusts, the oldest first.
     #[prost(fixed64, repeated, tag = 5)]
     pub trusted_ids: Vec<u64>,
+    /// Its key has signed recordings, so the record outlasts the node. Earlier releases never set it.
+    #[prost(bool, tag = 6)]
+    pub is_recorder: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -85,6 +88,15 @@ pub struct Certificates {
 impl Certificates {
     pub fn find_record(&self, identity: Identity) -> Option<&CertificateRecord> {
         self.records.get(&DeviceId::from(identity)).map(Arc::as_ref)
+    }
+
+    pub fn collect_removed_recorder_keys(&self, snapshot: &Snapshot) -> Vec<Bytes> {
+        // Nodes sort before headsets.
+        let nodes = self.records.values().take_while(|record| record.device.user.is_none());
+        nodes
+            .filter(|record| record.is_recorder && record.device.find_identity(snapshot).is_none())
+            .flat_map(|record| record.key_hashes.clone())
+            .collect()
     }
 
     pub(super) fn remove_node_records(&mut self) {
@@ -111,7 +123,7 @@ impl Certificates {
         }
         if self.records.len() / PRUNE_INTERVAL > previous_count / PRUNE_INTERVAL {
             retain_records(&mut self.records, |record| {
-                record.device.find_identity(snapshot).is_some()
+                record.is_recorder || record.device.find_identity(snapshot).is_some()
             });
         }
     }

@@ -119,6 +119,9 @@ pub struct StatusRequest {
     /// Set if `echoed_micros` is `None`. Earlier releases send neither field.
     #[prost(bool, tag = 4)]
     pub is_unconfirmed: bool,
+    /// The SHA-256 hashes of the keys with which removed recorders had enrolled.
+    #[prost(bytes = "bytes", repeated, tag = 5)]
+    pub removed_key_hashes: Vec<Bytes>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

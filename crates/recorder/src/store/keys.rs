@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quayvox_node::pki::{AuthoritySubject, PkiError};
+use quayvox_node::trust::hash_public_key;
 use quayvox_node::{ClusterKeyring, Credentials, DeviceSigner};
 use quayvox_protocol::signing::{Keyring, Signer};
 use quayvox_protocol::storage::ClusterId;
@@ -22,6 +23,8 @@ pub struct SegmentKeys {
     pub(super) initial_keyring: Option<ClusterKeyring>,
     /// The public keys of replaced recorders, verified while their CA was trusted.
     pub(super) predecessor_keys: BTreeSet<Vec<u8>>,
+    /// The hashes of removed recorders' keys, which control nodes have stated.
+    pub(super) removed_key_hashes: BTreeSet<Vec<u8>>,
 }
 
 impl SegmentKeys {
@@ -32,6 +35,7 @@ impl SegmentKeys {
             keyring: ClusterKeyring::from_credentials(&credentials.tls)?.into(),
             initial_keyring: Some(ClusterKeyring::from_credentials(&credentials.tls)?),
             predecessor_keys: BTreeSet::new(),
+            removed_key_hashes: BTreeSet::new(),
         })
     }
 
@@ -68,6 +72,7 @@ impl SegmentKeys {
         };
         key.public_key != self.signer.get_public_key()
             && (self.predecessor_keys.contains(&key.public_key)
+                || self.removed_key_hashes.contains(&hash_public_key(&key.public_key)[..])
                 || is_certified(&self.keyring)
                 || self.initial_keyring.as_ref().is_some_and(is_certified))
     }

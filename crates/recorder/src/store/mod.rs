@@ -10,7 +10,7 @@ mod predecessors;
 mod retention;
 mod scan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -61,6 +61,8 @@ pub struct Store {
     oldest_hour: i64,
     /// The CA that had issued the certificate when the predecessors' keys were last stored.
     listed_authority_id: Option<u64>,
+    /// The length of `SegmentKeys::removed_key_hashes` at that time.
+    listed_hash_count: usize,
     /// Includes the pages in `unwritten`.
     backfill: BackfillProgress,
     stored_backfill: BackfillProgress,
@@ -106,6 +108,7 @@ impl Store {
             written_sizes: BTreeMap::new(),
             oldest_hour: i64::MIN,
             listed_authority_id: None,
+            listed_hash_count: 0,
             stored_backfill: backfill.clone(),
             backfill,
             stored_gap_tracker: gap_tracker.clone(),
@@ -149,17 +152,24 @@ impl Store {
         }
     }
 
+    /// Accepts the files of the removed recorders whose keys have `hashes`, whichever CA certified them.
+    pub fn trust_key_hashes(&mut self, hashes: BTreeSet<Vec<u8>>) {
+        self.keys.removed_key_hashes.extend(hashes);
+    }
+
     /// Stores the keys of replaced recorders after a start, and during each rotation of the CA.
     fn update_predecessors(&mut self) -> io::Result<()> {
         let authority_id = Some(self.keys.certify_key().signature.authority_id);
-        if self.listed_authority_id != authority_id {
-            if self.listed_authority_id.is_some() {
-                // Files may have been moved here since the start.
+        let hash_count = self.keys.removed_key_hashes.len();
+        if (self.listed_authority_id, self.listed_hash_count) != (authority_id, hash_count) {
+            let is_rotated = ![None, authority_id].contains(&self.listed_authority_id);
+            if is_rotated || self.listed_hash_count != hash_count {
+                // Files may have been moved here, or become verifiable, since the start.
                 collect_predecessors(&self.directory, &mut self.keys)?;
-                self.keys.initial_keyring = None;
+                self.keys.initial_keyring.take_if(|_| is_rotated);
             }
             store_predecessors(&self.directory, &self.keys)?;
-            self.listed_authority_id = authority_id;
+            (self.listed_authority_id, self.listed_hash_count) = (authority_id, hash_count);
         }
         Ok(())
     }

@@ -42,6 +42,8 @@ def move_files_after_rotation(cluster, is_control):
     if not wait_until(export_tones, 5):
         result = cluster.verify_store(RECORDER)
         return f"the recording is unreadable: {result.stdout}{result.stderr}"
+    if cluster.verify_store(RECORDER).returncode:
+        return "the moved files fail --verify"
 
 
 os.environ["QUAYVOX_TIMEOUT_MS"] = "30000"

@@ -181,6 +181,18 @@ impl<'a> Burst<'a> {
             })
     }
 
+    /// Returns whether the relays and the talker both omit frames, as all headsets do while their
+    /// channel has no receipts.
+    pub fn has_uncounted_frames(&self) -> bool {
+        let talker = self.source.talker;
+        let ends = self
+            .iter_receipts(talker)
+            .map(|sent| self.get_index(&sent.span) + sent.span.frame_count);
+        ends.max().zip(self.count_played(talker)).is_some_and(|(end_index, sent)| {
+            sent.played_count.max(self.payloads.range(..end_index).count() as u32) < end_index
+        })
+    }
+
     /// Returns the indexes of the frames that no recorder holds.
     pub fn collect_gaps(&self) -> Vec<Range<u32>> {
         let starts = [0].into_iter().chain(self.payloads.keys().map(|index| index + 1));

@@ -28,6 +28,14 @@ pub fn collect_heard_users(coverage: &Coverage, interval: &Interval) -> BTreeSet
     heard.map(|(record, _)| record.user).collect()
 }
 
+/// Returns whether relays heard headsets of `user` at `time_ms`, and each was a locked pooled device.
+pub fn is_locked_out(coverage: &[Coverage], user: u32, time_ms: i64) -> bool {
+    let heard = coverage.iter().flat_map(collect_presence).filter(|(record, held)| {
+        record.user == user && record.is_reachable && held.contains(&time_ms)
+    });
+    heard.map(|(record, _)| record.is_locked).min() == Some(true)
+}
+
 /// Returns the parts of `interval` in which some site may have heard a headset with no record of it.
 /// `sites` has the relays of each site.
 pub fn find_presence_holes(

@@ -9,6 +9,7 @@ fn create_coverage(relay: u32, interval: Interval, presence: &[(i64, bool)]) -> 
         user: 1,
         headset: 1,
         is_signed_out: false,
+        is_locked: false,
         is_reachable,
         since_ms,
     };

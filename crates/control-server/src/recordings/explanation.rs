@@ -207,6 +207,8 @@ impl PairEvidence {
         let mut coverage = self.answers.evidence.coverage.iter();
         if !outage.is_empty() {
             Some(format!("{name}'s headset was offline{outage}."))
+        } else if is_locked_out(&self.answers.evidence.coverage, user.id.0, self.time_ms) {
+            Some(format!("{name}'s pooled device was locked."))
         } else if coverage
             .any(|coverage| collect_heard_users(coverage, &second).contains(&user.id.0))
         {

@@ -128,6 +128,10 @@ impl Narrator {
             Some(_) if !burst.has_known_start() => {
                 format!("played at least {played_count} frames of a burst that began before {time}")
             }
+            Some(_) if played_count < burst.frame_count && burst.has_uncounted_frames() => format!(
+                "played at least {played_count} of {bound}{} frames at {time}",
+                burst.frame_count
+            ),
             Some(_) => {
                 format!("played {played_count} of {bound}{} frames at {time}", burst.frame_count)
             }

@@ -337,10 +337,18 @@ impl Incident {
                 for Epoch { snapshot, channel, .. } in [before, after] {
                     let Some(channel) = channel else { continue };
                     let members = channel.listeners.iter().filter_map(|id| snapshot.users.get(id));
-                    names.extend(members.map(|user| (false, fold_name(&user.name))));
+                    let references =
+                        members.flat_map(|user| [user.name.to_string(), user.build_reference()]);
+                    names.extend(references.map(|name| (false, fold_name(&name))));
                     names.insert((true, fold_name(&channel.name)));
                 }
-                let record = after.record.as_ref()?;
+                let (revision, time_ms) = (after.snapshot.revision, after.interval.start);
+                let Some(record) = &after.record else {
+                    let restore = self.state.find_restore_record(revision)?;
+                    let text = format!("Version {}: {}", revision.version, restore.summary);
+                    let actor = Some(restore.actor.clone());
+                    return Some(create_event(Kind::RouteChange, time_ms..time_ms, actor, text));
+                };
                 let described = describe_record(record, 0, |operation| {
                     let mut named = Vec::new();
                     operation.visit_names(|kind, _, name| {
@@ -351,7 +359,6 @@ impl Incident {
                 });
                 let summary = described.or_else(|| describe_record(record, 0, |_| true))?.summary;
                 let text = format!("Version {}: {summary}", record.get_revision().version);
-                let time_ms = after.interval.start;
                 Some(create_event(
                     Kind::RouteChange,
                     time_ms..time_ms,

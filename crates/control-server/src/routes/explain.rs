@@ -167,7 +167,11 @@ fn find_snapshot_at(state: &NodeState, time: Timestamp, now: Timestamp) -> HttpR
 
 fn describe_link(state: &NodeState, user: &User) -> Option<String> {
     if !state.soft.is_online(user.id) {
-        return (!user.headsets.is_empty())
+        let mut sessions = user.device.iter().flat_map(|device| state.soft.iter_sessions(*device));
+        if sessions.any(|session| session.is_locked) {
+            return Some(format!("{}'s pooled device is locked.", user.name));
+        }
+        return (!user.headsets.is_empty() || user.device.is_some())
             .then(|| format!("No relay hears {}'s headset.", user.name));
     }
     for faults in state.soft.iter_sessions(user.id).map(|session| session.device_faults) {

@@ -65,6 +65,9 @@ pub struct PresenceRecord {
     /// The pooled device is still attached, but no longer as `user`.
     #[prost(bool, tag = 5)]
     pub is_signed_out: bool,
+    /// The pooled device is reachable, but plays and sends nothing for `user`.
+    #[prost(bool, tag = 6)]
+    pub is_locked: bool,
 }
 
 /// The routes that a relay had applied at the end of a batch.

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use quayvox_protocol::recording::{Evidence, FRAME_MS, FrameRun, Receipt, Source, Span};
+use quayvox_protocol::recording::{
+    Evidence, FRAME_MS, FrameRun, MAX_SKEW_MS, Receipt, RunBuilder, Source, Span,
+};
 
 use crate::Interval;
 
@@ -12,6 +14,8 @@ const MAX_TIME_ERROR_MS: u64 = 1000;
 /// A run that is this much later than its sequence implies follows a pause of its talker. It exceeds
 /// the difference between two relays' times for one frame.
 const MIN_PAUSE_MS: i64 = 300;
+/// Replaces `MIN_PAUSE_MS` for a run with `delay_ms`, which one clock has measured.
+const MIN_MEASURED_PAUSE_MS: i64 = RunBuilder::MAX_TIME_ERROR_MS as i64;
 
 /// Whatever a relay, the talker or any listener knows of one burst.
 pub struct Burst<'a> {
@@ -24,8 +28,11 @@ pub struct Burst<'a> {
     has_last_frame: bool,
     /// `burst_index` of the frame at index 0: 0, or its saturated value if earlier frames are unknown.
     first_burst_index: u32,
-    /// The index of the first frame after each pause, and the sum of all pauses up to it.
-    delays: Vec<(u32, i64)>,
+    /// The index of the first frame after each pause, the sum of all pauses up to it, and whether it
+    /// is a step of the cluster's time.
+    delays: Vec<(u32, i64, bool)>,
+    /// Converts `FrameRun::delay_ms` to such a sum.
+    delay_offset_ms: Option<i64>,
     digests: BTreeMap<u32, u32>,
     /// The payload of each stored frame, by index. It is empty if the channel was not recorded.
     pub payloads: BTreeMap<u32, &'a [u8]>,
@@ -84,6 +91,7 @@ impl<'a> Burst<'a> {
             has_last_frame: false,
             first_burst_index: span.burst_index - index,
             delays: Vec::new(),
+            delay_offset_ms: None,
             digests: BTreeMap::new(),
             payloads: BTreeMap::new(),
             has_conflict: false,
@@ -114,7 +122,7 @@ impl<'a> Burst<'a> {
                 self.receipts.insert((receipt.user, receipt.headset, first_index), receipt);
             }
             Record::Run(run) => {
-                self.record_time(first_index, span.time_ms);
+                self.record_time(first_index, run);
                 let digests = (first_index..).zip(&run.digests).zip(&run.sizes);
                 for ((index, digest), _) in digests.filter(|(_, size)| **size > 0) {
                     self.has_conflict |= self.digests.entry(index).or_insert(*digest) != digest;
@@ -132,16 +140,26 @@ impl<'a> Burst<'a> {
     }
 
     /// Only runs date a burst that has any, because a receipt's time comes from another clock.
-    fn record_time(&mut self, index: u32, time_ms: i64) {
-        let start_ms = time_ms - i64::from(index) * FRAME_MS;
+    fn record_time(&mut self, index: u32, run: &FrameRun) {
+        let start_ms = run.span.time_ms - i64::from(index) * FRAME_MS;
         if self.payloads.is_empty() {
             self.start_ms = start_ms;
         }
-        let delay_ms = start_ms - self.start_ms;
+        let (mut delay_ms, mut min_pause_ms) = (start_ms - self.start_ms, MIN_PAUSE_MS);
+        let mut is_step = false;
+        if let Some(measured_ms) = run.delay_ms.filter(|delay_ms| i32::try_from(*delay_ms).is_ok())
+        {
+            let offset_ms = self.delay_offset_ms.get_or_insert(delay_ms - measured_ms);
+            is_step = delay_ms - measured_ms - *offset_ms > MAX_SKEW_MS as i64;
+            if is_step {
+                *offset_ms = delay_ms - measured_ms;
+            }
+            (delay_ms, min_pause_ms) = (*offset_ms + measured_ms, MIN_MEASURED_PAUSE_MS);
+        }
         // A pause that a later run contradicts was one misdated run.
-        while self.delays.pop_if(|last| last.1 - delay_ms >= MIN_PAUSE_MS).is_some() {}
-        if time_ms - self.get_time_ms(index) >= MIN_PAUSE_MS && index > 0 {
-            self.delays.push((index, delay_ms));
+        while self.delays.pop_if(|last| last.1 - delay_ms >= min_pause_ms).is_some() {}
+        if delay_ms - self.delays.last().map_or(0, |last| last.1) >= min_pause_ms && index > 0 {
+            self.delays.push((index, delay_ms, is_step));
         }
     }
 
@@ -152,9 +170,19 @@ impl<'a> Burst<'a> {
 
     /// Yields the intervals within the burst in which the talker's headset captured nothing.
     pub fn iter_pauses(&self) -> impl Iterator<Item = Interval> {
+        self.iter_delay_intervals(false)
+    }
+
+    /// Yields the intervals within the burst that the cluster's time skipped.
+    pub fn iter_clock_steps(&self) -> impl Iterator<Item = Interval> {
+        self.iter_delay_intervals(true)
+    }
+
+    fn iter_delay_intervals(&self, is_step: bool) -> impl Iterator<Item = Interval> {
         self.delays
             .iter()
-            .map(|&(index, _)| self.get_time_ms(index - 1) + FRAME_MS..self.get_time_ms(index))
+            .filter(move |delay| delay.2 == is_step)
+            .map(|&(index, ..)| self.get_time_ms(index - 1) + FRAME_MS..self.get_time_ms(index))
     }
 
     /// Returns false if an unknown number of frames, at least 255, precedes index 0.

@@ -116,6 +116,27 @@ fn frames_after_a_pause_of_the_talker_keep_their_times() {
 }
 
 #[test]
+fn a_measured_delay_tells_a_short_pause_from_a_difference_between_clocks() {
+    let span = Span { frame_count: 400, is_last: true, time_ms: 10_000, ..Span::default() };
+    for (skew_ms, step_ms) in [(0, 0), (800, 0), (-140, 0), (50, 10_000)] {
+        let mut runs = RunBuilder::default();
+        for index in 0..400 {
+            // Two relays alternate, and the second learns of the step later.
+            let (mut frame, relay) = (span.get_frame(index), index / 20 % 2);
+            let delay_ms = 140 * i64::from(index >= 100);
+            frame.time_ms += delay_ms
+                + skew_ms * i64::from(relay)
+                + step_ms * i64::from(index >= 280 + relay * 50);
+            runs.push_delayed_frame(frame, &[1], Some(delay_ms));
+        }
+        let evidence = Evidence { runs: runs.take_runs(), ..Evidence::default() };
+        let [burst] = &assemble_bursts(&evidence)[..] else { panic!("expected one burst") };
+        assert!(burst.iter_pauses().eq(Some(12_000..12_140)));
+        assert!(burst.iter_clock_steps().eq((step_ms > 0).then_some(15_740..25_740)));
+    }
+}
+
+#[test]
 fn a_saturated_index_adds_no_frames_and_different_digests_conflict() {
     let span = Span {
         frame_count: 2,

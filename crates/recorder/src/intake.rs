@@ -35,7 +35,7 @@ impl Intake {
                 let source = span.source;
                 let key = (source.talker, source.stream, span.first_sequence, payload.is_empty());
                 if !self.seen_frames[1].contains(&key) && self.seen_frames[0].insert(key) {
-                    self.runs.push_frame(span, payload);
+                    self.runs.push_delayed_frame(span, payload, run.delay_ms);
                 }
             }
         }

@@ -271,6 +271,14 @@ impl Incident {
         let pauses = burst
             .iter_pauses()
             .map(|pause| (pause, format!("{talker}'s headset captured nothing during a burst")));
+        let steps = burst.iter_clock_steps().map(|step| {
+            (
+                step,
+                format!(
+                    "The cluster's clock skipped this time during a burst of {talker}'s headset"
+                ),
+            )
+        });
         let describe_hole = |(interval, text): (Interval, String)| {
             let outage = narrator.describe_outage(UserId(burst.source.talker), &interval);
             let interval = intersect_intervals(&interval, &self.interval)?;
@@ -287,7 +295,7 @@ impl Incident {
                 format!("{text}{outage}."),
             ))
         };
-        holes.chain(head).chain(pauses).chain(tail).filter_map(describe_hole).collect()
+        holes.chain(head).chain(pauses).chain(steps).chain(tail).filter_map(describe_hole).collect()
     }
 
     fn describe_burst(&self, burst: &Burst, narrator: &Narrator) -> Option<TimelineEvent> {

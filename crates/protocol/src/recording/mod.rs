@@ -23,6 +23,9 @@ use crate::time::LocalTime;
 /// A relay repeats the presence of all of its headsets at this interval.
 pub const PRESENCE_CHECKPOINT_INTERVAL_MS: i64 = 60_000;
 
+/// Two hosts' clocks agree if they differ by at most this.
+pub const MAX_SKEW_MS: u64 = 2000;
+
 /// What is kept of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum EvidenceLevel {

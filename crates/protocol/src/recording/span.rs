@@ -117,6 +117,10 @@ pub struct FrameRun {
     /// Only in the result of a query that omits the payloads: the start of each one's SHA-256 hash.
     #[prost(fixed32, repeated, tag = 4)]
     pub digests: Vec<u32>,
+    /// By how much the first frame is later than its burst's start and its sequence imply, on the
+    /// monotonic clock of a relay. `None` if that relay missed the start, or is of an earlier release.
+    #[prost(sint64, optional, tag = 5)]
+    pub delay_ms: Option<i64>,
 }
 
 impl FrameRun {
@@ -140,18 +144,28 @@ pub struct RunBuilder {
 
 impl RunBuilder {
     /// A frame whose time differs more from that of its index starts a new run.
-    const MAX_TIME_ERROR_MS: u64 = 100;
+    pub const MAX_TIME_ERROR_MS: u64 = 100;
 
     pub fn push_frame(&mut self, span: Span, payload: &[u8]) {
+        self.push_delayed_frame(span, payload, None)
+    }
+
+    /// See [`FrameRun::delay_ms`].
+    pub fn push_delayed_frame(&mut self, span: Span, payload: &[u8], delay_ms: Option<i64>) {
         let key = (span.source.talker, span.source.stream);
         let index = self.open_indices.entry(key).or_insert(self.runs.len());
         let run = self
             .runs
             .get_mut(*index)
-            .filter(|run| run.span.get_end_ms().abs_diff(span.time_ms) <= Self::MAX_TIME_ERROR_MS);
+            .filter(|run| run.span.get_end_ms().abs_diff(span.time_ms) <= Self::MAX_TIME_ERROR_MS)
+            .filter(|run| {
+                run.delay_ms
+                    .zip(delay_ms)
+                    .is_none_or(|(own, next)| own.abs_diff(next) <= Self::MAX_TIME_ERROR_MS)
+            });
         if !run.is_some_and(|run| run.span.try_extend(&span, 0)) {
             *index = self.runs.len();
-            self.runs.push(FrameRun { span, ..FrameRun::default() });
+            self.runs.push(FrameRun { span, delay_ms, ..FrameRun::default() });
         }
         let run = &mut self.runs[*index];
         run.sizes.push(payload.len() as u8);

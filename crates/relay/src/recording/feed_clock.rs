@@ -3,14 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayvox_protocol::recording::{ClockOffset, ClockReply};
+use quayvox_protocol::recording::{ClockOffset, ClockReply, MAX_SKEW_MS};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::NodeId;
 
 /// A smaller difference would only move frames in time.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
-/// Two hosts' clocks agree if they differ by at most this.
-pub(super) const MAX_SKEW_MS: u64 = 2000;
 /// Another recorder replaces a source that has been silent for this long.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
 

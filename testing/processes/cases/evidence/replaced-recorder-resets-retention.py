@@ -1,4 +1,4 @@
-"""Recorders keep 365 days, and hold speech that is 40 days old. Each is replaced as the manual says,
+"""Recorders keep 365 days, and hold speech that is 40 days old. Each is replaced as documented,
 and its data_dir is moved to its successor. The speech must remain.
 
 --control sets retention_days again before the successor starts."""

@@ -1,4 +1,4 @@
-"""Of four sites, two have two recorders each, and record the other two as well. One recorder at each
+"""Of four sites, two have two recorders each, and record the other two. One recorder at each
 is replaced with a new disk, in turn, and each backfill ends with no problem in the status. Earlier
 speech of a site with no recorder must remain.
 
@@ -37,7 +37,7 @@ def replace_recorders(cluster, is_control):
             cluster.run_ctl("node", "enrol", token, *options)
         cluster.start_node(name)
         path = cluster.get_data_directory(name) / "backfill.json"
-        assert wait_until(lambda: path.exists() and "complete" in path.read_text())
+        assert wait_until(lambda path=path: path.exists() and "complete" in path.read_text())
         time.sleep(5)
         assert wait_until(lambda: not cluster.get_problem_kinds() - HOST_LOAD_PROBLEMS)
     for index in range(1, 5):

@@ -13,6 +13,6 @@ emergencies.
 
 **Cost.** A revoked token works if every running control node and relay has rolled back, because that looks the same.
 
-**Still open.** A rebooted minority whose relays have all rebooted refuses, or one old host would revive a token.
+A rebooted minority was [fixed later](power-cut-with-dead-site-hides-emergency.md).
 
 **Test.** `testing/processes/cases/history/power-cut-with-dead-relay-hides-emergency.py`, and `suspects/power-cut-with-dead-site-hides-emergency.py`.

@@ -90,7 +90,8 @@ impl NodeState {
     }
 
     /// After a reboot of every node, no relay is current while a voter or a relay is missing. A
-    /// majority of voters and a relay that kept its disk must then answer, and none may be ahead.
+    /// majority of voters and a relay that kept its disk must then answer, or else two such relays, so
+    /// that one old host revives no token. None that answers may be ahead.
     fn is_confirmed_by_majority(&self) -> bool {
         let Status { peers, voters, is_recovering, .. } = &self.status;
         let peers = peers.iter().filter(|peer| voters.contains(&peer.node));
@@ -102,11 +103,11 @@ impl NodeState {
         let reports =
             Vec::from_iter(relays.filter_map(|relay| self.soft.get_relay_report(relay.id)));
         revisions.extend(reports.iter().filter_map(|report| report.revision).map(Revision::from));
+        let kept_count =
+            reports.iter().filter(|report| report.administration_time_ms.is_some()).count();
         // A relay of version 0.2.0 does not show whether it kept its disk.
-        has_majority
-            && reports
-                .iter()
-                .any(|report| report.administration_time_ms.is_some() || !is_recovering)
+        let has_relay = kept_count > 0 || !(reports.is_empty() || *is_recovering);
+        (has_majority && has_relay || kept_count > 1)
             && revisions.iter().max() <= Some(&self.get_credential_state().snapshot.revision)
     }
 }

@@ -1,7 +1,8 @@
 """After every node reboots and one site's relays stay down, the API must list an emergency
 from a running site.
 
---voter leaves control-3 down instead, and --minority control-2 too.
+--voter leaves control-3 down instead, and --minority control-2 too. With --site, only control-1 and
+the relays of its site start; with --lone, only one of those relays.
 --control starts every node."""
 
 import sys
@@ -18,6 +19,10 @@ def run_power_cut(is_control):
     down_names = ["control-3"] if "--voter" in sys.argv else ["west-1", "west-2"]
     if "--minority" in sys.argv:
         down_names = ["control-2", "control-3"]
+    if "--site" in sys.argv:
+        down_names = set(cluster.roles) - {"control-1", "north-1", "north-2"}
+    if "--lone" in sys.argv:
+        down_names = set(cluster.roles) - {"control-1", "north-1"}
     for name in cluster.roles:
         cluster.stop_node(name)
         cluster.erase_runtime_record(name)

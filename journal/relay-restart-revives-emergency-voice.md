@@ -16,8 +16,7 @@ restart or a change of holder.
 
 ## Alternatives and cost
 
-One more write for each alert. Stored ages lack the downtime: a relay that stops within the 60 s can still extend them for a
-headset that has just started.
+One more write for each alert. A relay that stops within the 60 s [adds its downtime](relay-downtime-misdates-emergency.md).
 
 ## Tests
 

@@ -8,7 +8,6 @@ from its peers.
 
 **Fix.** Holders keep the greatest measured value of each.
 
-**Still open.** If every holder was off, no monotonic clock has measured the downtime. One host's wall clock could supply it, but
-holders keep the greatest age, so a clock that is fast after a boot would backdate the record for good.
+If every holder was off, [a wall clock](relay-downtime-misdates-emergency.md) measures the downtime.
 
 **Test.** `a_restarted_relay_takes_the_time_of_an_acknowledgement_from_its_peer` in `crates/relay/tests/relay/alerts.rs`.

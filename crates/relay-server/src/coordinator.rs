@@ -47,6 +47,8 @@ impl CoordinatorThread {
     pub fn run_until_drained(mut self, shutdown_flag: &AtomicBool) -> anyhow::Result<()> {
         let mut is_draining = false;
         loop {
+            let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.coordinator.set_wall_clock(self.clock.now(), unix_time.as_millis() as i64);
             if !is_draining && shutdown_flag.load(Ordering::Relaxed) {
                 is_draining = true;
                 tracing::info!("draining before exit");

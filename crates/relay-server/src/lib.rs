@@ -95,9 +95,7 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
         is_disk_current = disk_state.is_current,
         "relay started"
     );
-    let mut coordinator = Coordinator::new(settings.relay, disk_state, rand::random(), clock.now());
-    let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-    coordinator.set_wall_clock(clock.now(), unix_time.as_millis() as i64);
+    let coordinator = Coordinator::new(settings.relay, disk_state, rand::random(), clock.now());
     let topology = credentials.topology.clone();
     let renewal = Renewal::spawn(
         config.credentials.clone(),

@@ -36,6 +36,11 @@ impl Relay {
         self.forwarders.iter().map(Forwarder::get_counters).sum()
     }
 
+    /// See [`Coordinator::set_wall_clock`].
+    pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
+        self.coordinator.set_wall_clock(now, time_ms);
+    }
+
     /// See [`Coordinator::start_drain`].
     pub fn start_drain(&mut self, now: LocalTime) {
         self.coordinator.start_drain(now);

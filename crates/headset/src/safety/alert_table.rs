@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quayvox_protocol::access::{
-    Alert, AlertId, AlertProgress, HeadsetMessage, HeldAlert, MAX_OPEN_ALERTS_PER_USER,
-    STALE_ALERT_AGE_MS,
+    Alert, AlertId, AlertProgress, HeadsetMessage, HeldAlert, STALE_ALERT_AGE_MS,
+    compute_open_alert_limit,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, UserId};
@@ -266,7 +266,8 @@ impl Emergencies {
         if self.next_offer_at.is_none_or(|time| time > now) {
             return;
         }
-        let is_at_limit = self.count_own_open() > MAX_OPEN_ALERTS_PER_USER;
+        let ages_ms = self.iter_own_open().map(|alert| alert.build_message(now).age_ms);
+        let is_at_limit = self.count_own_open() > compute_open_alert_limit(ages_ms);
         for (&id, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.offer_at <= now) {
             let is_urgent = entry.alert.is_open() && entry.is_stored(self.user);
             entry.offer_at =
@@ -294,8 +295,12 @@ impl Emergencies {
     }
 
     fn count_own_open(&self) -> usize {
+        self.iter_own_open().count()
+    }
+
+    fn iter_own_open(&self) -> impl Iterator<Item = &HeldAlert> {
         let alerts = self.entries.values().map(|entry| &entry.alert);
-        alerts.filter(|alert| alert.id.user == self.user.0 && alert.is_open()).count()
+        alerts.filter(|alert| alert.id.user == self.user.0 && alert.is_open())
     }
 }
 
@@ -339,15 +344,29 @@ mod tests {
     }
 
     #[test]
-    fn a_press_past_the_limit_waits_for_an_acknowledgement() {
-        let mut table = Emergencies::new(get_time(0), USER, &[]);
-        for nonce in 0..12 {
-            table.raise_alert(get_time(2000 * nonce), nonce, SiteId(0));
-            let expected = Vec::from_iter(0..=nonce.min(7));
-            assert_eq!(take_offered_nonces(&mut table, 2000 * nonce), expected);
+    fn a_press_past_the_limit_needs_no_acknowledgement() {
+        for is_acknowledged in [false, true] {
+            let mut table = Emergencies::new(get_time(0), USER, &[]);
+            for nonce in 0..12 {
+                table.raise_alert(get_time(2000 * nonce), nonce, SiteId(0));
+                let expected = Vec::from_iter(0..=nonce.min(8));
+                assert_eq!(take_offered_nonces(&mut table, 2000 * nonce), expected);
+            }
+            if is_acknowledged {
+                table.merge_alert(get_time(23_000), &build_closed_alert(0));
+                assert_eq!(take_offered_nonces(&mut table, 24_000), Vec::from_iter(1..=9));
+            } else {
+                assert_eq!(take_offered_nonces(&mut table, 32_000), Vec::from_iter(0..=9));
+            }
         }
-        table.merge_alert(get_time(23_000), &build_closed_alert(0));
-        assert_eq!(take_offered_nonces(&mut table, 24_000), Vec::from_iter(1..=8));
+    }
+
+    #[test]
+    fn an_acknowledgement_at_a_restarted_relay_keeps_the_voice() {
+        let mut table = Emergencies::new(get_time(0), UserId(2), &[]);
+        table.merge_alert(get_time(0), &build_alert(1));
+        table.merge_alert(get_time(90_000), &build_alert(1).into_acknowledged("dora"));
+        assert!(table.carries_voice(USER));
     }
 
     #[test]

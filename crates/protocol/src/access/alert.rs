@@ -7,14 +7,23 @@ use quayvox_routing::SiteId;
 use crate::datagram::MAX_CLOCK_DRIFT_PPM;
 use crate::time::LocalTime;
 
-/// A headset defers further presses, and a relay refuses them, until one is acknowledged.
-pub const MAX_OPEN_ALERTS_PER_USER: usize = 8;
+/// The initial value of [`compute_open_alert_limit`].
+const MAX_OPEN_ALERTS_PER_USER: usize = 8;
+/// The age from which each doubling raises that limit by one.
+const LIMIT_BASE_AGE_MS: u64 = 8000;
 /// A relay asks the audit log about an unknown alert of this age, which may have been closed.
 pub const STALE_ALERT_AGE_MS: u64 = 2000;
 /// A smaller difference between two copies' ages is an ordinary delay, and is not corrected.
 const AGE_TOLERANCE_MS: u64 = 1000;
 /// An alert carries voice until this long after its acknowledgement.
 const VOICE_RETENTION: Duration = Duration::from_secs(60);
+
+/// Returns how many alerts a sender may have open, given the ages of the open ones. A headset defers
+/// further presses, and a relay refuses them. It grows logarithmically, which bounds the memory.
+pub fn compute_open_alert_limit(ages_ms: impl Iterator<Item = u64>) -> usize {
+    let ratio = ages_ms.max().unwrap_or(0) / LIMIT_BASE_AGE_MS;
+    MAX_OPEN_ALERTS_PER_USER + ratio.checked_ilog2().unwrap_or(0) as usize
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message, serde::Serialize)]
 pub struct AlertId {
@@ -126,7 +135,7 @@ impl Alert {
     }
 
     /// Moves the press, and keeps the time of the acknowledgement.
-    fn set_measured_age(&mut self, age_ms: u64) {
+    pub fn set_measured_age(&mut self, age_ms: u64) {
         if !self.is_open() {
             self.response_time_ms = age_ms.saturating_sub(self.get_acknowledgement_age_ms());
         }
@@ -210,6 +219,10 @@ impl HeldAlert {
             } else if held.is_age_measured && other.is_age_measured {
                 other.set_measured_age(held.age_ms);
             } else {
+                // A restarted relay's age lacks its downtime, which preceded the acknowledgement.
+                if held.is_open() {
+                    other.set_measured_age(other.age_ms.max(held.age_ms));
+                }
                 (other.age_ms, other.is_age_measured) = (other.age_ms.max(held.age_ms), false);
             }
             *self = Self::new(now, other);

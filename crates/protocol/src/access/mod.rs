@@ -17,8 +17,8 @@ use quayvox_routing::Revision;
 pub use crate::trunk::envelope::DecodeEnvelopeError as DecodeMessageError;
 use crate::trunk::envelope::{decode_envelope, encode_envelope};
 pub use alert::{
-    Alert, AlertId, AlertProgress, HeldAlert, MAX_OPEN_ALERTS_PER_USER, OfferTimer,
-    STALE_ALERT_AGE_MS,
+    Alert, AlertId, AlertProgress, HeldAlert, OfferTimer, STALE_ALERT_AGE_MS,
+    compute_open_alert_limit,
 };
 pub use headset::{
     AccessPoint, Attach, DeviceDetails, DeviceFaults, HeadsetMessage, Instance, ListenerStatistics,

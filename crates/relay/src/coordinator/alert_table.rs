@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use prost::Message;
 use quayvox_protocol::access::{
-    Alert, AlertId, AlertProgress, HeldAlert, MAX_OPEN_ALERTS_PER_USER, OfferTimer,
-    STALE_ALERT_AGE_MS,
+    Alert, AlertId, AlertProgress, HeldAlert, OfferTimer, STALE_ALERT_AGE_MS,
+    compute_open_alert_limit,
 };
 use quayvox_protocol::distribution::ClosedAlerts;
+use quayvox_protocol::recording::ClockOffset;
 use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{Revision, SiteId, Snapshot, UserId};
 
+use super::alert_downtime::{AGE_TOLERANCE_MS, Downtime};
 use super::alert_routes::AlertAudience;
 
 pub(super) const ALERTS_KEY: &[u8] = b"alerts";
@@ -29,6 +31,9 @@ struct StoredAlerts {
     alerts: Vec<Alert>,
     #[prost(message, repeated, tag = "2")]
     archive: Vec<Alert>,
+    /// The time of the press of each of `alerts`, by the host's wall clock.
+    #[prost(int64, repeated, tag = "3")]
+    press_times_ms: Vec<i64>,
 }
 
 /// Why an alert is sent to other nodes, in order of the number of recipients.
@@ -53,6 +58,43 @@ struct Entry {
     recipients: BTreeSet<UserId>,
     /// The connections that were sent the alert since it was raised or acknowledged.
     notified_connections: BTreeSet<ConnectionId>,
+    /// Set if the alert was loaded from the disk.
+    downtime: Option<Downtime>,
+}
+
+impl Entry {
+    /// Returns the alert with the relay's downtime in its age, which headsets get at once.
+    fn build_estimate(&self, now: LocalTime, wall_offset: Option<ClockOffset>) -> Alert {
+        let alert = self.alert.build_message(now);
+        let inputs = self.downtime.as_ref().zip(wall_offset);
+        inputs
+            .and_then(|(downtime, offset)| downtime.extend_age(&alert, offset.convert_time(now)))
+            .unwrap_or(alert)
+    }
+
+    fn observe_age(&mut self, now: LocalTime, other: &Alert) {
+        if let Some(downtime) = &mut self.downtime
+            && other.age_ms.saturating_sub(self.alert.build_message(now).age_ms) > AGE_TOLERANCE_MS
+        {
+            downtime.corrects_at = None;
+        }
+    }
+
+    /// Returns whether the estimate has become the age that other nodes get.
+    fn apply_due_estimate(&mut self, now: LocalTime, wall_offset: Option<ClockOffset>) -> bool {
+        let downtime = self.downtime.as_mut();
+        if downtime.and_then(|downtime| downtime.corrects_at.take_if(|time| *time <= now)).is_none()
+        {
+            return false;
+        }
+        let estimate = Alert { is_age_measured: true, ..self.build_estimate(now, wall_offset) };
+        let is_correction = estimate.corrects_times(&self.alert.build_message(now));
+        if is_correction {
+            self.alert = HeldAlert::new(now, estimate);
+            self.pending_offer = Some(OfferCause::Originated);
+        }
+        is_correction
+    }
 }
 
 #[derive(Default)]
@@ -66,6 +108,7 @@ pub(super) struct AlertTable {
     maintained_at: LocalTime,
     has_unwritten_change: bool,
     are_audiences_stale: bool,
+    wall_offset: Option<ClockOffset>,
 }
 
 #[derive(Default)]
@@ -78,12 +121,22 @@ impl AlertTable {
     pub fn load(now: LocalTime, entries: &Entries) -> Self {
         let stored = StoredAlerts::decode(entries.get(ALERTS_KEY).cloned().unwrap_or_default())
             .inspect_err(|error| tracing::error!(%error, "ignoring the stored emergency alerts"));
-        let StoredAlerts { alerts, archive } = stored.unwrap_or_default();
+        let StoredAlerts { alerts, archive, press_times_ms } = stored.unwrap_or_default();
         let mut table = Self { archive: archive.into(), ..Self::default() };
-        for alert in alerts {
-            table.insert_alert(now, alert, Some(now + LOG_ANSWER_TIMEOUT));
+        for (index, alert) in alerts.into_iter().enumerate() {
+            let downtime =
+                press_times_ms.get(index).map(|time_ms| Downtime::new(now, &alert, *time_ms));
+            table.insert_alert(now, alert, Some(now + LOG_ANSWER_TIMEOUT)).downtime = downtime;
         }
         table
+    }
+
+    pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
+        let offset = ClockOffset::from_sample(now, time_ms);
+        if self.wall_offset.get_or_insert(offset).0.abs_diff(offset.0) > AGE_TOLERANCE_MS / 2 {
+            self.wall_offset = Some(offset);
+            self.has_unwritten_change |= !self.entries.is_empty();
+        }
     }
 
     pub fn get_alert(&self, now: LocalTime, id: AlertId) -> Option<Alert> {
@@ -108,10 +161,11 @@ impl AlertTable {
         ClosedAlerts { alerts: self.archive.iter().cloned().chain(recent).collect() }
     }
 
-    pub fn has_capacity(&self, user: u32) -> bool {
+    pub fn has_capacity(&self, now: LocalTime, user: u32) -> bool {
         let ids = AlertId { user, nonce: 0 }..=AlertId { user, nonce: u64::MAX };
         let open = self.entries.range(ids).filter(|(_, entry)| entry.alert.is_open());
-        open.count() < MAX_OPEN_ALERTS_PER_USER
+        let ages_ms = open.clone().map(|(_, entry)| entry.alert.build_message(now).age_ms);
+        open.count() < compute_open_alert_limit(ages_ms)
     }
 
     /// Returns the held alert if it ends one that `alert`'s sender still has open.
@@ -135,6 +189,7 @@ impl AlertTable {
         }
         self.merge_sites(id, alert.iter_sites(), cause);
         let entry = self.entries.get_mut(&id)?;
+        entry.observe_age(now, &alert);
         if entry.alert.merge_alert(now, alert) || was_open.is_none() {
             (entry.changed_at, self.has_unwritten_change) = (now, true);
         }
@@ -149,9 +204,11 @@ impl AlertTable {
 
     /// Offers the alert again if `offer` shows that the first copy had waited in a queue.
     pub fn merge_age(&mut self, now: LocalTime, offer: &Alert) {
-        if let Some(entry) = self.entries.get_mut(&offer.id)
-            && entry.alert.merge_age(now, offer)
-        {
+        let Some(entry) = self.entries.get_mut(&offer.id) else { return };
+        if offer.is_age_measured {
+            entry.observe_age(now, offer);
+        }
+        if entry.alert.merge_age(now, offer) {
             // `run_maintenance` sends it, so a queue of offers causes one correction.
             entry.pending_offer = Some(OfferCause::Originated);
         }
@@ -173,7 +230,12 @@ impl AlertTable {
         }
     }
 
-    fn insert_alert(&mut self, now: LocalTime, alert: Alert, sounds_at: Option<LocalTime>) {
+    fn insert_alert(
+        &mut self,
+        now: LocalTime,
+        alert: Alert,
+        sounds_at: Option<LocalTime>,
+    ) -> &mut Entry {
         let entry = Entry {
             recipients: [UserId(alert.id.user)].into(),
             alert: HeldAlert::new(now, alert),
@@ -182,8 +244,9 @@ impl AlertTable {
             pending_offer: None,
             offer_timer: OfferTimer::new(now),
             notified_connections: BTreeSet::new(),
+            downtime: None,
         };
-        self.entries.insert(entry.alert.id, entry);
+        self.entries.entry(entry.alert.id).insert_entry(entry).into_mut()
     }
 
     /// Makes `user` a recipient, and returns the answer for `connection`.
@@ -198,7 +261,7 @@ impl AlertTable {
         entry.recipients.insert(user);
         (entry.sounds_at.is_none() || !entry.alert.is_open()).then(|| {
             entry.notified_connections.insert(connection);
-            entry.alert.build_message(now)
+            entry.build_estimate(now, self.wall_offset)
         })
     }
 
@@ -222,6 +285,7 @@ impl AlertTable {
             std::mem::replace(&mut self.evaluated_revision, revision) != revision;
         let previous_time = std::mem::replace(&mut self.maintained_at, now);
         self.entries.retain(|id, entry| {
+            self.has_unwritten_change |= entry.apply_due_estimate(now, self.wall_offset);
             // The stored age must show a restart that the voice has ended.
             self.has_unwritten_change |= entry
                 .alert
@@ -265,7 +329,12 @@ impl AlertTable {
             let change_times = self.entries.values().map(|entry| entry.changed_at);
             let now = change_times.fold(self.maintained_at, Ord::max);
             let archive = self.archive.clone().into();
-            StoredAlerts { alerts: self.iter_alerts(now).collect(), archive }.encode_to_vec()
+            let press_times_ms = Vec::from_iter(self.entries.values().filter_map(|entry| {
+                let age_ms = entry.build_estimate(now, self.wall_offset).age_ms;
+                Some(self.wall_offset?.convert_time(now).saturating_sub_unsigned(age_ms))
+            }));
+            StoredAlerts { alerts: self.iter_alerts(now).collect(), archive, press_times_ms }
+                .encode_to_vec()
         })
     }
 
@@ -301,6 +370,7 @@ impl AlertTable {
                 entry.recipients.iter().flat_map(|user| get_connections(*user)).collect();
             let notified = std::mem::replace(&mut entry.notified_connections, connections);
             let lacking = entry.notified_connections.difference(&notified);
+            let alert = entry.build_estimate(now, self.wall_offset);
             output.deliveries.extend(lacking.map(|connection| (*connection, alert.clone())));
         }
         Some(output)

@@ -35,7 +35,7 @@ impl Coordinator {
         }
         if self.alerts.get_alert(now, id).is_none()
             && (offer.is_open() || is_sender || is_dispatcher)
-            && self.alerts.has_capacity(id.user)
+            && self.alerts.has_capacity(now, id.user)
             && session.alert_limiter.try_acquire(now)
         {
             let truncate_name = |name: &str| name.chars().take(MAX_NAME_LENGTH).collect();

@@ -1,5 +1,6 @@
 //! The part of a relay that handles reliable messages and the disk.
 
+mod alert_downtime;
 mod alert_routes;
 mod alert_table;
 mod alerts;
@@ -124,9 +125,11 @@ impl Coordinator {
         self.outbox.poll_worker_command()
     }
 
-    /// `time_ms` is the host's Unix time. It can corroborate the clock of a recorder that is cut off.
+    /// `time_ms` is the host's Unix time. It can corroborate the clock of a recorder that is cut off,
+    /// and measures the relay's downtime for its alerts. Call it again when the clock may have stepped.
     pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
         self.recorders.set_wall_clock(now, time_ms);
+        self.alerts.set_wall_clock(now, time_ms);
     }
 
     pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) {

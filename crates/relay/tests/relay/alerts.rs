@@ -191,3 +191,97 @@ fn a_restarted_relay_takes_the_time_of_an_acknowledgement_from_its_peer() {
     let alert = &cluster.headsets[0].alerts[0];
     assert!(alert.age_ms >= 13_000 && alert.response_time_ms < 100, "{alert:?}");
 }
+
+#[test]
+fn the_ninth_open_alert_of_a_sender_is_delivered() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 3]);
+    for nonce in 1..=9 {
+        cluster.send_message(0, HeadsetMessage::RaiseAlert(nonce));
+        cluster.run_for_ms(3000);
+    }
+    let has_alert = |nonce| cluster.headsets[1].alerts.iter().any(|alert| alert.id.nonce == nonce);
+    assert!((1..=9).all(has_alert));
+}
+
+#[test]
+fn a_faulty_sender_opens_few_alerts() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 2]);
+    for nonce in 0..600 {
+        cluster.send_message(0, HeadsetMessage::RaiseAlert(nonce));
+        cluster.run_for_ms(1000);
+    }
+    assert_eq!(cluster.headsets[1].alerts.len(), 14);
+}
+
+/// Restarts relay 1 after 60 s, and returns the alert that it then sends to headset 1.
+fn restart_after_outage(cluster: &mut Cluster) -> Alert {
+    cluster.run_for_ms(100);
+    cluster.get_host(1).relay = None;
+    cluster.run_for_ms(60_000);
+    cluster.restart_relay(1);
+    cluster.push_snapshot(1);
+    fetch_alert(cluster)
+}
+
+fn fetch_alert(cluster: &mut Cluster) -> Alert {
+    cluster.headsets[1].alerts.clear();
+    cluster.attach_headset(1, 1);
+    cluster.run_for_ms(500);
+    cluster.headsets[1].alerts[0].clone()
+}
+
+#[test]
+fn the_age_of_an_unlogged_alert_includes_the_time_in_which_its_relay_was_off() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 3]);
+    cluster.send_message(0, HeadsetMessage::RaiseAlert(1));
+    for expected_ms in [60_000, 120_000] {
+        let alert = restart_after_outage(&mut cluster);
+        assert!(alert.age_ms >= expected_ms && !alert.is_age_measured, "{alert:?}");
+    }
+    // No holder that kept running has answered, so the age now corrects the log.
+    cluster.run_for_ms(30_000);
+    let alert = fetch_alert(&mut cluster);
+    assert!((151_000..152_000).contains(&alert.age_ms) && alert.is_age_measured, "{alert:?}");
+}
+
+#[test]
+fn the_voice_of_an_acknowledged_alert_expires_while_every_relay_is_off() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 2]);
+    let alert = Alert { id: ALERT, ..Alert::default() }.into_acknowledged("dora");
+    cluster.push_control_message(1, ControlToRelay::Alert(Alert { is_logged: true, ..alert }));
+    let alert = restart_after_outage(&mut cluster);
+    assert!(alert.age_ms - alert.response_time_ms >= 60_000, "{alert:?}");
+}
+
+#[test]
+fn an_acknowledgement_after_an_outage_keeps_its_voice() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 2]);
+    let dispatcher = Some(true);
+    cluster.commit_operation(UpdateUser { user: "user1".into(), dispatcher, ..Default::default() });
+    cluster.send_message(0, HeadsetMessage::RaiseAlert(ALERT.nonce));
+    restart_after_outage(&mut cluster);
+    exchange_message(&mut cluster, 1, HeadsetMessage::AcknowledgeAlert(ALERT));
+    for elapsed_ms in [0, 30_000] {
+        cluster.run_for_ms(elapsed_ms);
+        let alert = fetch_alert(&mut cluster);
+        assert!(alert.response_time_ms >= 60_000, "{alert:?}");
+        assert!(alert.age_ms - alert.response_time_ms < elapsed_ms + 1500, "{alert:?}");
+    }
+}
+
+#[test]
+fn a_fast_clock_after_a_restart_does_not_override_a_relay_that_kept_running() {
+    let mut cluster = Cluster::start(1, 2, &[("a", &[2][..]); 2]);
+    let alert = Alert { id: ALERT, is_age_measured: true, ..Alert::default() };
+    exchange_message(&mut cluster, 0, HeadsetMessage::OfferAlert(alert));
+    cluster.get_host(1).relay = None;
+    cluster.run_for_ms(5000);
+    cluster.restart_relay(1);
+    let now = cluster.now;
+    cluster.get_relay(1).set_wall_clock(now, (now.as_micros() / 1000) as i64 + 3_600_000);
+    cluster.run_for_ms(30_000);
+    cluster.headsets[1].alerts.clear();
+    cluster.attach_headset(1, 2);
+    cluster.run_for_ms(500);
+    assert!(cluster.headsets[1].alerts[0].age_ms < 36_000);
+}

@@ -142,12 +142,13 @@ impl Cluster {
         config.worker_count = if port % 2 == 1 { 3 } else { 1 };
         let (now, host) = (self.now, self.get_host(port));
         host.events.clear();
-        host.relay = Some(Relay::new(
+        let relay = host.relay.insert(Relay::new(
             config,
             host.disk.clone(),
             now.as_micros() << 16 | u64::from(port),
             now,
         ));
+        relay.set_wall_clock(now, (now.as_micros() / 1000) as i64);
     }
 
     pub fn attach_headset(&mut self, index: usize, port: u16) {

@@ -1,0 +1,7 @@
+# A browser test's fixture once saw no receipt
+
+**Found by** a CI run on an overloaded host. In `test_speech_on_another_channel_is_named`, `burst_time` waited 40 s for `explain` to say "played".
+
+**Not reproduced, cause unknown.** The guess was a receipt that is misdated because the headset's first time sample waits in a queue
+during its pause. The fixture's steps passed in 171 further runs. Of those, 70 had pauses of up to 15 s and stalls of either headset, and 21 used a
+cluster that had just started, half of them with its recorders paused. The fixture is unchanged.

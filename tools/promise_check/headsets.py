@@ -34,8 +34,10 @@ MIN_WINDOW_COUNT = 3
 MIN_PAUSE_S = 0.2
 # Each frequency is a multiple of this, so each frame starts at phase 0.
 FREQUENCY_STEP = 100
+# By symbol. After a larger step, a decoder that starts within a burst can ring at another symbol.
+STEP_COUNTS = (0, 2, 4, 5, 3, 1)
 FREQUENCIES = {
-    talker: [(4 + index * SYMBOL_COUNT + symbol) * FREQUENCY_STEP for symbol in range(SYMBOL_COUNT)]
+    talker: [(4 + index * SYMBOL_COUNT + count) * FREQUENCY_STEP for count in STEP_COUNTS]
     for index, talker in enumerate(TALKERS)
 }
 # Above twice the highest frequency, so decimation needs no filter.

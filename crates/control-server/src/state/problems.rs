@@ -190,8 +190,8 @@ fn check_supervision(state: &NodeState, problems: &mut Vec<Problem>) {
             BTreeSet::from_iter(sessions.map(|session| (session.user, session.headset))).len();
         if count > MAX_SUPERVISED_HEADSETS {
             let message = format!(
-                "{} is not supervised: it has {count} headsets online, and the limit is \
-                 {MAX_SUPERVISED_HEADSETS}. Its members get only presence and link alarms.",
+                "{} is not fully supervised: it has {count} headsets online, and the limit is \
+                 {MAX_SUPERVISED_HEADSETS}. Between bursts, its members get only presence and link alarms.",
                 channel.name
             );
             problems.push(Problem::new(Kind::Unsupervised, &channel.name, message));

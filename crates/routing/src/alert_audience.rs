@@ -1,6 +1,6 @@
 //! Who gets an emergency alert.
 
-use crate::{Channel, SiteId, Snapshot, User, UserId};
+use crate::{Channel, SiteId, Snapshot, User, UserId, UserKind};
 
 /// A larger channel is never a crew.
 const MAX_CREW_SIZE: usize = 64;
@@ -8,17 +8,22 @@ const MAX_CREW_SIZE: usize = 64;
 impl Snapshot {
     /// Returns the members of `sender`'s safety-critical channels or, if there are none, of the
     /// smallest other channel. A channel on which a dispatcher speaks is the last choice, because
-    /// several crews share it. Priority channels never count. A user may appear more than once.
+    /// several crews share it. Priority channels never count, and browsers do not affect the choice.
+    /// A user may appear more than once.
     pub fn collect_crew(&self, sender: UserId) -> Vec<UserId> {
+        let is_person = |id: &&UserId| self.users[*id].kind != UserKind::Browser;
+        let count_members = |channel: &Channel| {
+            channel.listeners.iter().filter(is_person).take(MAX_CREW_SIZE + 1).count()
+        };
         let is_dispatcher = |id: &UserId| *id != sender && self.users[id].dispatcher;
         let compute_rank = |channel: &Channel| {
-            let has_dispatcher = channel.speakers.keys().any(is_dispatcher);
-            (!channel.safety_critical).then_some((has_dispatcher, channel.listeners.len()))
+            let has_dispatcher = channel.speakers.keys().filter(is_person).any(is_dispatcher);
+            (!channel.safety_critical).then_some((has_dispatcher, count_members(channel)))
         };
         let channels =
             self.users.get(&sender).into_iter().flat_map(|user| self.iter_user_channels(user));
         let candidates: Vec<_> = channels
-            .filter(|channel| !channel.priority && channel.listeners.len() <= MAX_CREW_SIZE)
+            .filter(|channel| !channel.priority && count_members(channel) <= MAX_CREW_SIZE)
             .map(|channel| (compute_rank(channel), channel))
             .collect();
         let best_rank = candidates.iter().map(|(rank, _)| *rank).min();

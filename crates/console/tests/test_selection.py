@@ -282,3 +282,19 @@ def test_a_listener_does_not_hide_that_a_priority_crew_stays(console, cluster, c
     console.submit_dialog(name=crew.other_channel)
     expect(console.dialog.get_by_role("alert")).to_contain_text("Tick a channel to leave")
     assert console.write_paths == []
+
+
+def test_a_retained_channel_of_another_site_does_not_block_a_move(open_console, cluster, crew):
+    other = f"Info {crew.suffix}"
+    cluster.apply_operations(
+        {"op": "add_channel", "name": other, "site": "site-1"},
+        {"op": "join", "user": crew.talker, "channel": other, "listen_only": True},
+    )
+    options = ["--role=dispatcher", "--site=site-0"]
+    console = open_console(cluster.run_ctl("token", "add", f"desk{crew.suffix}", *options)["token"])
+    console.search_board(crew.talker)
+    console.page.keyboard.type("\nm")
+    console.submit_dialog(name=crew.other_channel)
+    console.expect_change(f"to {crew.other_channel}")
+    channels = cluster.run_ctl("user", "show", crew.talker)["channels"]
+    assert set(channels) == {crew.other_channel, other}

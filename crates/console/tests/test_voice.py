@@ -367,9 +367,12 @@ def test_a_crew_is_warned_when_the_page_fails_but_not_when_it_closes(cluster, vo
     wait_until(lambda: native.find_events("member_left"))
 
 
-def test_voice_starts_after_the_pages_control_node_has_failed(cluster, voice, sound, native):
+@pytest.mark.parametrize("is_refusing", [True, False])
+def test_voice_starts_after_the_pages_control_node_has_failed(
+    cluster, voice, sound, native, is_refusing
+):
     voice.click_button("Turn voice off")
-    with fail_origin_node(cluster, voice):
+    with fail_origin_node(cluster, voice, is_refusing):
         voice.click_button("Turn voice on")
         expect(voice.talk_button).to_contain_text("Hold to talk")
         native.send_command("mode open")
@@ -425,9 +428,10 @@ def test_a_page_that_was_suspended_alarms_until_it_is_acknowledged(voice, voice_
 
 
 @contextmanager
-def fail_origin_node(cluster, voice):
+def fail_origin_node(cluster, voice, is_refusing=True):
     """Yields once the page follows another control node than the one that served it."""
-    voice.page.context.route(f"{cluster.url}/**", lambda route: route.abort())
+    if is_refusing:
+        voice.page.context.route(f"{cluster.url}/**", lambda route: route.abort())
     with pause_processes(cluster.control_nodes[0]["pid"]):
         names = "|".join(node["name"] for node in cluster.control_nodes[1:])
         expect(Console(voice.page).connection).to_have_attribute("title", re.compile(names))

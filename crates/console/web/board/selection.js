@@ -94,7 +94,8 @@ export class Selection {
     const [names, hiddenCount] = [this.#listNames(), this.#countHidden()];
     this.toolbar.hidden = names.length === 0;
     this.buttons.d.disabled = names.length !== 1;
-    const canLeave = [...this.memberships.values()].every(({ channel }) => canChangeMembers(channel));
+    const forbidden = [...this.memberships.values()].filter(({ channel }) => !canChangeMembers(channel));
+    const canLeave = forbidden.length < this.memberships.size && forbidden.every(isRetainedByDefault);
     this.buttons.m.disabled = this.buttons.l.disabled = !canLeave;
     const count = `${names.length.toLocaleString()} selected${hiddenCount ? `, ${hiddenCount} not shown` : ""}: `;
     this.#label.replaceChildren(createNameList(names, createElement("strong", {}, count)));

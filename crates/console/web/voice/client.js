@@ -14,6 +14,7 @@ import {
 import { formatError, formatShortTime, showToast } from "../dom.js";
 import { updateScreenLock } from "../suspension.js";
 import { startInterval, startTimeout } from "../timers.js";
+import { store } from "../store.js";
 import { HAS_VOICE_MODULE } from "./build.js";
 import { AudioDevices } from "./devices.js";
 import { getSettings } from "./settings.js";
@@ -27,6 +28,7 @@ const SESSION_TOKEN_PREFIX = "qvs1.";
 /** A new grant brings the next CA of a rotation, and new relays. */
 const GRANT_INTERVAL_MS = 30_000;
 const RETRY_INTERVAL_MS = 1000;
+const LOAD_TIMEOUT_MS = 1500;
 /** For this long after a start, a missing link or device is no alarm. */
 const START_TIMEOUT_MS = 5000;
 /** The Worker has failed if it misses this many checks. Counting checks excuses a page that was suspended. */
@@ -82,10 +84,24 @@ class WorkerClient {
     this.#worker.onmessage = ({ data }) => this.#isStopped || this.#handleEvent(data);
     this.#worker.onerror = (event) => {
       event.preventDefault();
-      // A Worker loads only from the control node that served the page, which may have failed.
-      if (!this.#certificateRequest && server.origin !== location.origin) return moveSession(server.origin);
+      if (this.#needsOtherOrigin()) return moveSession(server.origin);
       restartVoice(event.message ?? "the voice module did not load");
     };
+    this.#watchLoading();
+  }
+
+  /** A Worker loads only from the control node that served the page, which may have failed. */
+  #needsOtherOrigin() {
+    return !this.#certificateRequest && server.origin !== location.origin;
+  }
+
+  /** A node that hangs causes no error. */
+  #watchLoading() {
+    startTimeout(() => {
+      if (this.#isStopped || this.#certificateRequest) return;
+      if (this.#needsOtherOrigin() && store.isLive) moveSession(server.origin);
+      else this.#watchLoading();
+    }, LOAD_TIMEOUT_MS);
   }
 
   /** @param {string} command */

@@ -101,8 +101,6 @@ pub struct Recorder {
     partner: PartnerLink,
     /// Waits for the next write.
     backfill_page: Option<ReceivedPage>,
-    /// From then on, an unfinished backfill is reported. That of a new cluster ends sooner.
-    backfill_reported_at: LocalTime,
     /// Until then, any gap is reported. Most later ones are restarts of relays, with nothing to copy.
     gaps_reported_until: LocalTime,
     /// The partner that has sent records of a gap, until no gap is left to ask it for.
@@ -124,12 +122,14 @@ impl Recorder {
             next_write_at: now,
             pending_writes: VecDeque::new(),
             pending_query_count: 0,
-            store_health: StoreHealth::default(),
+            store_health: StoreHealth {
+                backfill: BackfillProgress::Unstarted,
+                ..StoreHealth::default()
+            },
             has_found_damage: false,
             removed_key_hashes: BTreeSet::new(),
             partner: PartnerLink::default(),
             backfill_page: None,
-            backfill_reported_at: now + RELAY_TIMEOUT,
             gaps_reported_until: now + RELAY_TIMEOUT,
             gap_source: None,
             jobs: VecDeque::new(),
@@ -161,6 +161,9 @@ impl Recorder {
         let stalled =
             self.pending_writes.front().filter(|write| now > write.started_at + WRITE_TIMEOUT);
         let silent = self.relay_deadlines.iter().filter(|(_, deadline)| now > **deadline);
+        let is_unstarted = self.store_health.backfill == BackfillProgress::Unstarted
+            && !self.relay_deadlines.is_empty()
+            && iter_partners(self.node, &self.topology).next().is_some();
         RecorderHealth {
             topology: self.topology.revision.into(),
             write_error: write_error
@@ -171,8 +174,8 @@ impl Recorder {
             has_found_damage: self.has_found_damage,
             silent_relays: silent.map(|(relay, _)| relay.0).collect(),
             sent_at_micros: now.as_micros(),
-            is_backfilling: now >= self.backfill_reported_at
-                && !self.collect_backfill_sources(&self.topology).is_empty()
+            is_backfilling: is_unstarted
+                || !self.collect_backfill_sources(&self.topology).is_empty()
                 || now < self.gaps_reported_until && !self.store_health.gaps.is_empty()
                 || self.gap_source.is_some(),
         }
@@ -314,9 +317,7 @@ impl Recorder {
             }
             (Identity::Recorder(source), _) if self.partner.is_connection(connection) => {
                 if let Ok(FromRecorder::BackfillPage(page)) = FromRecorder::decode(message) {
-                    if page.gap.is_none() && page.from_ms.is_some() {
-                        self.backfill_reported_at = now;
-                    } else if !page.evidence.coverage.is_empty() {
+                    if page.gap.is_some() && !page.evidence.coverage.is_empty() {
                         self.gap_source = Some(source);
                     }
                     let is_last_source = self

@@ -89,8 +89,9 @@ impl PairEvidence {
     }
 
     /// Returns sentences, the nearest burst first.
-    pub fn explain_receipts(&self, utc_offset: Offset) -> Vec<String> {
+    pub fn explain_receipts(&self, state: &NodeState, utc_offset: Offset) -> Vec<String> {
         let narrator = Narrator::new(
+            state,
             &self.answers.evidence,
             self.window.topologies.iter().map(|(topology, held)| (&**topology, held.clone())),
             &self.window.interval,
@@ -101,7 +102,7 @@ impl PairEvidence {
         } else if self.answers.answer_count == 0 {
             vec!["No receipt can be read, because no recorder answers.".into()]
         } else {
-            let mut sentences = self.describe_bursts(&narrator);
+            let mut sentences = self.describe_bursts(state, &narrator);
             sentences.extend(
                 self.users.iter().filter_map(|user| self.describe_presence(user, &narrator)),
             );
@@ -113,7 +114,7 @@ impl PairEvidence {
         sentences
     }
 
-    fn describe_bursts(&self, narrator: &Narrator) -> Vec<String> {
+    fn describe_bursts(&self, state: &NodeState, narrator: &Narrator) -> Vec<String> {
         let [talker, listener] = &self.users;
         let get_distance_ms = |burst: &Burst| {
             let interval = burst.get_interval();
@@ -126,7 +127,7 @@ impl PairEvidence {
                 && get_distance_ms(burst) <= WINDOW_S * 1000
         });
         if bursts.is_empty() {
-            return vec![self.describe_absence()];
+            return vec![self.describe_absence(state)];
         }
         bursts.sort_by_key(get_distance_ms);
         bursts
@@ -163,7 +164,7 @@ impl PairEvidence {
     }
 
     /// Says what follows from finding no burst of the talker.
-    fn describe_absence(&self) -> String {
+    fn describe_absence(&self, state: &NodeState) -> String {
         let talker = &self.users[0];
         let channels = self.window.channels.values();
         let (kept, unkept): (Vec<_>, Vec<_>) = channels.partition(|channel| {
@@ -178,8 +179,12 @@ impl PairEvidence {
                 .into();
         }
         let (name, instant) = (&talker.name, self.time_ms - 1000..self.time_ms + 1);
-        let sites =
-            collect_incomplete_sites(&self.snapshot.topology, &self.answers.evidence, &instant);
+        let sites = collect_incomplete_sites(
+            state,
+            &self.snapshot.topology,
+            &self.answers.evidence,
+            &instant,
+        );
         if !sites.is_empty() {
             let sites = Vec::from_iter(sites).join(", ");
             return format!(

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::tz::Offset;
 use quayvox_api::types::ListenerReceipt;
+use quayvox_control::State;
 use quayvox_evidence::{
     Burst, Interval, PlayedCount, find_link_outages, find_presence_holes, find_site_holes,
     intersect_intervals, merge_intervals,
@@ -17,11 +18,12 @@ use crate::http::{HttpError, HttpResult};
 /// The newest records of two relays are at most this far apart.
 const ARRIVAL_SPREAD_MS: i64 = 2000;
 
-/// Returns each site's name with the ids of its relays. Headsets leave a draining relay, so its site
-/// is listed again without it.
-pub fn collect_site_relays(topology: &Topology) -> Vec<(&str, Vec<u32>)> {
+/// Returns each site's name with the ids of its enrolled relays. Headsets leave a draining relay, so
+/// its site is listed again without it.
+pub fn collect_site_relays<'a>(state: &State, topology: &'a Topology) -> Vec<(&'a str, Vec<u32>)> {
     let mut sites = BTreeMap::<_, Vec<_>>::new();
-    for relay in topology.iter_nodes(Role::Relay) {
+    let relays = topology.iter_nodes(Role::Relay);
+    for relay in relays.filter(|relay| !state.unenrolled_nodes.contains(&relay.id)) {
         let site = &*topology.sites[&relay.site].name;
         for group_index in 0..if relay.draining { 1 } else { 2 } {
             sites.entry((site, group_index)).or_default().push(relay.id.0);
@@ -34,11 +36,12 @@ pub fn collect_site_relays(topology: &Topology) -> Vec<(&str, Vec<u32>)> {
 
 /// Returns the names of the sites whose speech may be missing at some time in `interval`.
 pub fn collect_incomplete_sites<'a>(
+    state: &State,
     topology: &'a Topology,
     evidence: &Evidence,
     interval: &Interval,
 ) -> BTreeSet<&'a str> {
-    let groups = collect_site_relays(topology).into_iter();
+    let groups = collect_site_relays(state, topology).into_iter();
     groups
         .filter(|(_, relays)| !find_site_holes(&evidence.coverage, relays, interval).is_empty())
         .map(|(site, _)| site)
@@ -70,6 +73,7 @@ pub struct Narrator {
 impl Narrator {
     /// `topologies` has each topology from `interval.start` on, with the interval in which it held.
     pub fn new<'a>(
+        state: &State,
         evidence: &Evidence,
         topologies: impl IntoIterator<Item = (&'a Topology, Interval)>,
         interval: &Interval,
@@ -78,7 +82,8 @@ impl Narrator {
         let newest_ms = evidence.coverage.iter().map(|coverage| coverage.until_ms).max();
         let presence_holes =
             merge_intervals(topologies.into_iter().flat_map(|(topology, held)| {
-                let sites = collect_site_relays(topology).into_iter().map(|(_, relays)| relays);
+                let sites =
+                    collect_site_relays(state, topology).into_iter().map(|(_, relays)| relays);
                 find_presence_holes(&evidence.coverage, sites, &held)
             }));
         // An outage that lasts as long as the records has no known end.

@@ -143,8 +143,13 @@ impl Incident {
     /// `bursts` is the result of [`Self::collect_bursts`].
     pub fn build_timeline(&self, bursts: &[Burst], has_only_holes: bool) -> Timeline {
         let topologies = self.history.iter_topologies();
-        let narrator =
-            Narrator::new(&self.answers.evidence, topologies, &self.interval, self.utc_offset);
+        let narrator = Narrator::new(
+            &self.state,
+            &self.answers.evidence,
+            topologies,
+            &self.interval,
+            self.utc_offset,
+        );
         let mut warnings = self.answers.warnings.clone();
         let mut events = self.describe_missing_intervals(&narrator, &mut warnings);
         events
@@ -225,7 +230,7 @@ impl Incident {
                 let gaps = find_uncovered(&self.answers.evidence.coverage, relay.id.0, interval);
                 relay_gaps.entry(&relay.name).or_default().extend(gaps);
             }
-            for (site, relays) in collect_site_relays(&snapshot.topology) {
+            for (site, relays) in collect_site_relays(&self.state, &snapshot.topology) {
                 let text = format!("The recording lacks any speech from {site}.");
                 let intervals = find_site_holes(&self.answers.evidence.coverage, &relays, interval);
                 holes.entry(text).or_default().extend(intervals);

@@ -49,7 +49,9 @@ async fn get_explanation(
         if evidence.snapshot.revision != snapshot.revision {
             explanation = explain_snapshot(&evidence.snapshot)?.0;
         }
-        explanation.reasons.extend(block_in_place(|| evidence.explain_receipts(utc_offset)));
+        explanation
+            .reasons
+            .extend(block_in_place(|| evidence.explain_receipts(&state, utc_offset)));
     }
     Ok(Json(explanation))
 }

@@ -165,7 +165,7 @@ async fn fetch_incident(
     let past_topology = &history.find_epoch(interval.start).snapshot.topology;
     if includes_audio
         && answers.has_interrupted_query
-        && !collect_incomplete_sites(past_topology, &answers.evidence, &interval).is_empty()
+        && !collect_incomplete_sites(&state, past_topology, &answers.evidence, &interval).is_empty()
     {
         let message = format!(
             "the audio was not read whole; try again, or shorten the interval. {}",

@@ -1,0 +1,8 @@
+# A relay that had not enrolled made every recording a hole
+
+- **Found by:** An independent test of the operator's tools.
+- **Symptom:** After `ctl node add` at a new site, complete audio had a hole throughout, and a timeline omitted a link outage.
+- **Cause:** That relay's absent records counted as missing.
+- **Fix:** A relay that has never had a certificate is left out.
+- **Cost and limits:** Once it has enrolled, the time from its addition to its first start is a hole again, because nothing records that start.
+- **Test:** `evidence/unenrolled-relay-marks-false-hole` in `testing/processes`.

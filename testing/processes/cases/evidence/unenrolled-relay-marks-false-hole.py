@@ -1,0 +1,33 @@
+"""A new site has a relay that was added, and has not enrolled. It cannot have carried speech, so
+a complete recording of north must have no hole, and the timeline must show Bo's outage.
+
+--control adds no relay."""
+
+import time
+
+from recording_cluster import find_tone_intervals, run_scenario, select_events
+
+
+def add_relay(cluster, is_control):
+    cluster.apply_operations({"op": "add_channel", "name": "Crane 4", "recorded": True})
+    cluster.add_user("Anna", "Crane 4")
+    cluster.add_user("Bo", "Crane 4")
+    cluster.run_ctl("site", "add", "east")
+    if not is_control:
+        options = ["--role", "relay", "--site", "east", "--address", "127.0.2.9:7400"]
+        cluster.run_ctl("node", "add", "relay-9", *options)
+    anna, bo = cluster.start_headset("Anna", 700, ["--talk", "ptt"]), cluster.start_headset("Bo")
+    time.sleep(3)
+    started_at = time.time()
+    bo.process.kill()
+    time.sleep(6)
+    interval = ("Crane 4", started_at, anna.talk(2) + 3)
+    time.sleep(6)
+    assert find_tone_intervals(cluster.export_recording(*interval)[1], 700)
+    timeline = cluster.print_timeline(*interval)
+    holes = [hole["text"] for hole in select_events(timeline, "hole")]
+    outage_count = len(select_events(timeline, "link_down"))
+    return (holes or not outage_count) and f"holes: {holes}; {outage_count} of 1 outages is listed"
+
+
+run_scenario(add_relay)

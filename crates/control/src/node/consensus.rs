@@ -203,6 +203,13 @@ impl Consensus {
         self.raft.report_unreachable(node.0.into());
     }
 
+    /// A heartbeat's commit index never exceeds what its receiver has acknowledged.
+    pub fn proves_lost_entries(&self, message: &RaftMessage) -> bool {
+        message.kind == MessageType::MsgHeartbeat as i32
+            && message.term >= self.get_term()
+            && message.commit.index > self.get_last_index()
+    }
+
     pub fn handle_message(
         &mut self,
         now: LocalTime,
@@ -210,7 +217,7 @@ impl Consensus {
         node: NodeId,
         message: RaftMessage,
     ) {
-        let position = message.position;
+        let (position, has_lost_entries) = (message.position, self.proves_lost_entries(&message));
         let Some(message) = message.into_raft(node.0.into(), self.raft.raft.id) else { return };
         let is_permitted = match (message.msg_type, participation) {
             (
@@ -219,9 +226,7 @@ impl Consensus {
             ) => position >= bound,
             (MessageType::MsgTimeoutNow, _) => self.may_campaign(participation),
             // The library panics on a commit index beyond the log.
-            (MessageType::MsgHeartbeat, _) => {
-                message.term < self.get_term() || message.commit <= self.get_last_index()
-            }
+            (MessageType::MsgHeartbeat, _) => !has_lost_entries,
             _ => true,
         };
         if is_permitted

@@ -171,7 +171,7 @@ impl Control {
             RelayToControl::Update(update) => {
                 let fetch = self.relays.finish_fetch(relay).zip(self.application.get_hashed());
                 let Some((fetched_at, base)) = fetch else { return };
-                if let Some(verification) = verification {
+                if let Some(verification) = verification.filter(|_| store.is_unverified()) {
                     verification.check_update(
                         (relay, fetched_at),
                         update,
@@ -246,6 +246,12 @@ impl Control {
                 if !consensus.is_running(now, self.recovery.get_participation()) =>
             {
                 peers.close_connection(connection)
+            }
+            Some(PeerMessage::Raft(message))
+                if !self.recovery.is_recovering() && consensus.proves_lost_entries(&message) =>
+            {
+                let change = self.recovery.handle_lost_entries(consensus);
+                self.handle_raft_change(change);
             }
             Some(PeerMessage::Raft(message)) => {
                 consensus.handle_message(now, self.recovery.get_participation(), node, message)
@@ -525,6 +531,12 @@ impl Control {
         if let Some(change) = self.get_membership().find_next_change() {
             change.start_change(&mut self.consensus);
         }
+        if let Some(leadership) = &mut self.leadership
+            && self.consensus.can_propose()
+        {
+            let Self { now, consensus, relays, revocations, .. } = self;
+            leadership.divergence.handle_tick(*now, consensus, relays, revocations);
+        }
         if let Some((contact, leadership)) =
             self.build_relay_contact().zip(self.leadership.as_mut())
         {
@@ -545,7 +557,13 @@ impl Control {
         let membership =
             Membership { now: self.now, consensus: &self.consensus, peers: &self.peers };
         self.proposer.finish_probes(membership);
-        self.proposer.start_round(&mut self.consensus);
+        if self.proposer.has_queued_requests()
+            && let Some(Leadership { divergence, .. }) = &mut self.leadership
+            && self.consensus.can_propose()
+            && !divergence.check_version_reuse(self.now, self.consensus.get_store(), &self.relays)
+        {
+            self.proposer.start_round(&mut self.consensus);
+        }
         while let Some((origin, reply)) = self.proposer.poll_reply() {
             if origin == self.consensus.get_node() {
                 self.requests.handle_reply(reply);

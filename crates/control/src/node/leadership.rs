@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use quayvox_routing::NodeId;
 
 use super::consensus::Consensus;
+use super::divergence::DivergenceDetector;
 use super::verification::Verification;
 use crate::wire::LogCommand;
 
@@ -19,6 +20,7 @@ pub(super) struct Leadership {
     term: u64,
     admissions: BTreeMap<NodeId, AdmissionEntry>,
     pub verification: Verification,
+    pub divergence: DivergenceDetector,
 }
 
 impl Leadership {

@@ -6,6 +6,7 @@ mod announcer;
 mod application;
 mod consensus;
 mod dispatch;
+mod divergence;
 mod election_timer;
 mod expulsion;
 mod jobs;

@@ -102,11 +102,12 @@ impl Proposer {
         }
     }
 
+    pub fn has_queued_requests(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
     pub fn start_round(&mut self, consensus: &mut Consensus) {
-        if !self.queued.is_empty()
-            && self.rounds.len() < MAX_OPEN_ROUND_COUNT
-            && can_serve(consensus)
-        {
+        if self.rounds.len() < MAX_OPEN_ROUND_COUNT && can_serve(consensus) {
             self.next_round += 1;
             self.rounds.push_back((self.next_round, std::mem::take(&mut self.queued)));
             consensus.start_read_round(self.next_round);

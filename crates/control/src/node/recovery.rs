@@ -310,6 +310,14 @@ impl Recovery {
         self.start_incarnation(consensus)
     }
 
+    /// Recovers as after a reboot, although the runtime record matched the disk.
+    pub fn handle_lost_entries(&mut self, consensus: &mut Consensus) -> RaftChange {
+        tracing::error!("this node lacks entries that it has acknowledged; recovering");
+        // The write deletes the runtime record.
+        consensus.write_metadata();
+        self.start_incarnation(consensus)
+    }
+
     fn start_incarnation(&mut self, consensus: &mut Consensus) -> RaftChange {
         self.incarnation = self.rng.random();
         self.set_participation(Participation::None);

@@ -520,7 +520,7 @@ fn build_topology_change(store: &Store, fence: Option<&Fence>) -> Option<Change>
     Some(Change::from_iter(operations)).filter(|change| !change.operations.is_empty())
 }
 
-fn build_entry(store: &Store, key_prefix: &str, command: Command) -> LogCommand {
+pub(super) fn build_entry(store: &Store, key_prefix: &str, command: Command) -> LogCommand {
     LogCommand::Request(build_request(store, key_prefix, command).into())
 }
 

@@ -16,7 +16,7 @@ pub struct MockRelay {
     pub controls: BTreeSet<u32>,
     pub connections: BTreeMap<u32, ConnectionId>,
     pub administration_time_ms: Option<i64>,
-    next_status_at: LocalTime,
+    pub next_status_at: LocalTime,
 }
 
 impl MockRelay {
@@ -34,6 +34,7 @@ impl MockRelay {
         }
         let report = RelayReport {
             revision: Some(revision),
+            hash_prefix: self.routes.hash.get_prefix(),
             is_current: true,
             administration_time_ms: self.administration_time_ms,
             ..RelayReport::default()

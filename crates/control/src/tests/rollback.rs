@@ -409,7 +409,6 @@ fn change_that_is_recovered_from_a_compacted_relay_has_an_audit_record() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn relay_that_holds_a_fork_gets_a_new_lineage_to_follow() {
     let [mut cluster, mut fork] = [1, 1].map(start_with_relays);
     add_distributed_user(&mut fork, "anna");
@@ -418,7 +417,8 @@ fn relay_that_holds_a_fork_gets_a_new_lineage_to_follow() {
     cluster.add_user(1, "carl");
     cluster.advance_ms(60_000);
     let lineage = cluster.get_node(1).get_status().revision.lineage;
-    assert!(lineage.0 > 1, "known issue: the relay cannot apply any change of {lineage:?}");
+    assert_eq!(lineage.0, 2);
+    assert_eq!(cluster.get_node(1).get_state().iter_recent_losses(0).count(), 1);
 }
 
 #[test]
@@ -436,4 +436,76 @@ fn forced_recovery_does_not_reuse_the_id_of_a_lost_call() {
     cluster.replace_disk(1, old_disk);
     assert!(confirm_recovery(&mut cluster, 1));
     assert_ne!(start_call(&mut cluster), lost_id);
+}
+
+#[test]
+fn a_distributed_change_survives_the_resumption_of_nodes_from_memory_snapshots() {
+    for (control_count, resumed_count) in [(1, 1), (3, 3), (3, 1)] {
+        let mut cluster = start_with_relays(control_count);
+        let mut nodes = cluster.wait_until_converged();
+        nodes.rotate_left(1);
+        let resumed = nodes[..resumed_count].iter();
+        let old_disks =
+            Vec::from_iter(resumed.map(|node| (*node, cluster.hosts[node].disk.clone())));
+        let lagging = nodes.get(resumed_count).copied();
+        lagging.into_iter().for_each(|node| cluster.crash_node(node));
+        add_distributed_user(&mut cluster, "anna");
+        nodes.iter().for_each(|node| cluster.crash_node(*node));
+        for (node, disk) in old_disks {
+            cluster.get_host(node).disk = disk;
+            cluster.start_node(node);
+        }
+        lagging.into_iter().for_each(|node| cluster.start_node(node));
+        cluster.mock_relays.values_mut().for_each(|relay| relay.next_status_at = cluster.now);
+        // It must not take the version of the lost change.
+        cluster.submit_request(nodes[0], build_request("bo"));
+        cluster.advance_ms(5000);
+        cluster.wait_until_converged();
+        assert!(cluster.has_user(nodes[0], "anna"));
+        assert_eq!(cluster.get_node(nodes[0]).get_status().revision.lineage.0, 1);
+    }
+}
+
+#[test]
+fn follower_that_resumes_from_a_memory_snapshot_catches_up_under_the_same_leader() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, resumed, _] = cluster.get_roles();
+    let old_disk = cluster.get_host(resumed).disk.clone();
+    cluster.add_user(leader, "anna");
+    cluster.wait_until_converged();
+    cluster.get_host(resumed).disk = old_disk;
+    cluster.start_node(resumed);
+    assert_eq!(cluster.wait_until_converged()[0], leader);
+    assert!(cluster.has_user(resumed, "anna"));
+}
+
+#[test]
+fn deposed_leader_that_hears_a_newer_relay_starts_no_verification() {
+    let mut cluster = start_with_relays(3);
+    let [deposed, follower, _] = cluster.get_roles();
+    cluster.set_reachable_controls(5, &[]);
+    cluster.isolated.insert(deposed);
+    cluster.get_host(deposed).is_paused = true;
+    add_distributed_user(&mut cluster, "anna");
+    cluster.advance_ms(1100);
+    cluster.get_host(deposed).is_paused = false;
+    cluster.advance_ms(3000);
+    cluster.isolated.clear();
+    cluster.wait_until_converged();
+    cluster.add_user(follower, "bo");
+}
+
+#[test]
+fn relay_that_only_claims_a_newer_revision_stops_no_change() {
+    let mut cluster = start_with_relays(1);
+    cluster.mock_relays.remove(&3);
+    let connection = cluster.connect_relay(3, 1);
+    for name in ["anna", "bo"] {
+        let revision = Some(quayvox_routing::Revision::new(1, 1000).into());
+        let report = RelayReport { revision, ..RelayReport::default() };
+        cluster.deliver_relay_message(1, connection, RelayToControl::Status(report));
+        let start = cluster.now;
+        cluster.add_user(1, name);
+        assert!((cluster.now - start).as_millis() < if name == "anna" { 1200 } else { 100 });
+    }
 }

@@ -3,7 +3,10 @@
 
 use std::sync::Arc;
 
-use quayvox_routing::Snapshot;
+use quayvox_routing::{Revision, Snapshot};
+
+use super::has_reached_revision;
+use crate::State;
 
 /// Holds the routes before that restore, without the headsets that it kept, which can be revoked later.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,10 +30,20 @@ impl DisplacedHeadsets {
         backup.revision.lineage <= self.0.revision.lineage
     }
 
+    /// Returns whether an id denotes the same user here and in this cluster's backup of `revision`.
+    pub fn shares_user_ids(&self, revision: Revision, running: &State) -> bool {
+        let mut restores = self.0.recovery.replaced_revisions.keys();
+        has_reached_revision(&self.0, revision)
+            && (revision.lineage == self.0.revision.lineage
+                || !restores.any(|first| running.is_foreign_restore(*first)))
+    }
+
     /// Skips each user who has a headset, because a pooled device has only one unit.
-    pub fn revive_headsets(&self, restored: &mut Snapshot) {
+    pub fn revive_headsets(&self, restored: &mut Snapshot, shares_user_ids: bool) {
         for (id, user) in restored.users.clone() {
-            if let Some(owner) = self.0.find_same_user(&user).filter(|_| user.headsets.is_empty()) {
+            let owner =
+                if shares_user_ids { self.0.users.get(&id) } else { self.0.find_same_user(&user) };
+            if let Some(owner) = owner.filter(|_| user.headsets.is_empty()) {
                 Arc::make_mut(&mut restored.users[&id]).headsets = owner.headsets.clone();
             }
         }

@@ -48,7 +48,8 @@ impl State {
             );
         }
         if let Some(revived) = revived {
-            revived.revive_headsets(&mut snapshot);
+            let shares_user_ids = revived.shares_user_ids(restored.snapshot.revision, self);
+            revived.revive_headsets(&mut snapshot, shares_user_ids);
         }
         restored.displaced_headsets = running.displaced_headsets.take();
         if is_foreign && restored.displaced_headsets.is_none() {

@@ -193,6 +193,9 @@ fn own_backup_revives_exactly_the_headsets_that_a_foreign_restore_removed() {
     let own = state.clone();
     let revocation = RevokeHeadset { user: "bo".into(), headset: 2 }.into();
     apply_command(&mut state, &Change::from_iter([revocation, enrol("bo", 3)])).unwrap();
+    let (user, name) = ("anna".into(), Some("anna berg".into()));
+    let rename = quayvox_routing::operation::UpdateUser { user, name, ..Default::default() };
+    apply_command(&mut state, &Change::from_iter([rename])).unwrap();
     let mut foreign = State::new(&crate::tests::cluster::build_snapshot(1), "other");
     apply_command(&mut foreign, build_command(Operation::add_user("carl"))).unwrap();
     for (backup, restores_removed_users) in [(foreign, false), (own, true)] {

@@ -1,10 +1,14 @@
 # An ended headset outage stayed critical
 
-**Found by** an independent test of the latest fixes. The headsets returned and powered off while the relays were cut from the
-control nodes.
+**Found by** an independent test of the latest fixes.
 
-**Cause.** A report with no count and no reachable headset is taken for a relay's restart.
+**Symptom.** `headsets_unreachable` stayed after the headsets had returned and powered off while the relays were cut from the control
+nodes.
 
-**Fix.** None yet.
+**Cause.** A report with no count and no reachable headset was taken for a relay's restart.
 
-**Test.** `ended-headset-outage-stays-critical`, an expected failure.
+**Fix.** A relay reports whether its process has had a headset. If so, its own count holds.
+
+**Cost and limits.** One more field in a relay's health report.
+
+**Tests.** `a_headset_outage_ends_although_the_report_of_their_return_was_lost`, and `evidence/ended-headset-outage-stays-critical`.

@@ -71,8 +71,9 @@ impl SoftState {
             RelayToControl::Status(report) => drop(self.relays.insert(relay, (report, now))),
             RelayToControl::Health(mut health) => {
                 // Only a restart makes a relay forget an outage before a headset returns.
-                if let Some(previous) =
-                    self.relay_health.get(&relay).filter(|_| !health.has_reachable_headsets)
+                // Relays of version 0.2.0 omit `has_had_headsets`.
+                if !(health.has_had_headsets || health.has_reachable_headsets)
+                    && let Some(previous) = self.relay_health.get(&relay)
                 {
                     health.lost_headset_count =
                         health.lost_headset_count.max(previous.lost_headset_count);

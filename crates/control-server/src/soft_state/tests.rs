@@ -161,3 +161,19 @@ fn a_headset_outage_outlives_a_restart_of_its_relay() {
         });
     assert_eq!(lost_counts, [40, 40, 0]);
 }
+
+#[test]
+fn a_headset_outage_ends_although_the_report_of_their_return_was_lost() {
+    let mut soft = SoftState::default();
+    for lost_headset_count in [40, 0] {
+        let health =
+            RelayHealth { lost_headset_count, has_had_headsets: true, ..Default::default() };
+        soft.handle_message(
+            Instant::now(),
+            Timestamp::now(),
+            NodeId(1),
+            RelayToControl::Health(health),
+        );
+        assert_eq!(soft.relay_health[&NodeId(1)].lost_headset_count, lost_headset_count);
+    }
+}

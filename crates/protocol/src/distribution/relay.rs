@@ -104,6 +104,9 @@ pub struct RelayHealth {
     /// Not 0 from when most of the relay's headsets go silent together, until headsets return.
     #[prost(uint32, tag = "3")]
     pub lost_headset_count: u32,
+    /// The relay's process has had a reachable headset, which ends an outage from before its start.
+    #[prost(bool, tag = "9")]
+    pub has_had_headsets: bool,
     /// The other sites to which the relay has no trunk.
     #[prost(uint32, repeated, tag = "4")]
     pub unreachable_sites: Vec<u32>,

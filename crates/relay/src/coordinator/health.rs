@@ -81,6 +81,7 @@ impl HealthDetector {
             heard_control_nodes: sample.heard_control_nodes,
             gateway_certificate_hashes: sample.gateway_certificate_hashes,
             has_reachable_headsets: reachable_count > 0,
+            has_had_headsets: self.health.has_had_headsets || reachable_count > 0,
             lost_headset_count: self.outage.map_or(0, |outage| outage.silent_count),
             // A worker with no headsets stops reporting.
             wakes_late: !self.late_workers.filter_ids(sample.late_workers).is_empty()

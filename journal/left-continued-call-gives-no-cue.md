@@ -1,10 +1,15 @@
 # A talker in a continued call that the other party left got no cue
 
-**Found by** an independent test of the latest fixes. It needs a hang-up out of coverage, a restart, a continuation and no
-majority.
+**Found by** an independent test of the latest fixes.
 
-**Cause.** The frame's channel is compared with the call's old id.
+**Symptom.** After a hang-up out of coverage, a restart and a continuation, with no majority, the talker was not heard and got no
+cue.
 
-**Fix.** None yet.
+**Cause.** The frame's channel was compared with the call's old id.
 
-**Test.** `left-continued-call-gives-no-cue`, an expected failure.
+**Fix.** One function names the call that the headset hides, for its routes and for the notice.
+
+**Cost and limits.** None.
+
+**Tests.** `a_continued_call_stays_hung_up_after_a_restart_without_a_majority` in `crates/headset/tests/engine/calls.rs`; the case
+`left-continued-call-gives-no-cue`.

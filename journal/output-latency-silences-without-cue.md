@@ -8,6 +8,6 @@
 
 **Fix.** An earpiece of over 40 ms counts as lost for 5 s after a frame that its delay alone leaves no time for. Counting the talker's delay too was wrong: a review showed that one slow microphone then alarmed its listeners' lifts. The C library's limit for the input falls from 250 to 200 ms, which a 40 ms earpiece can play.
 
-**Cost and limits.** A microphone with 200 to 250 ms now alarms, although a very fast earpiece could play it. Two devices that are too slow only together still give no cue.
+**Cost and limits.** A microphone with 200 to 250 ms now alarms, although a very fast earpiece could play it. For two devices that are too slow only together, see [two-slow-devices-give-no-cue](two-slow-devices-give-no-cue.md).
 
-**Tests.** `only_an_earpiece_too_slow_for_all_speech_is_reported`; `a_talker_is_told_when_both_devices_together_are_too_slow` is expected to fail.
+**Tests.** `only_an_earpiece_too_slow_for_all_speech_is_reported`.

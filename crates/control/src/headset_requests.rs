@@ -213,6 +213,7 @@ fn convert_request(forwarded: &ForwardedRequest, time_ms: i64) -> Option<Headset
         created_at_ms: time_ms - i64::from(request.age_ms),
         action: match request.action.clone()? {
             RequestAction::SignIn(badge) => HeadsetAction::SignIn { badge },
+            RequestAction::ResumeHolding(owner) => HeadsetAction::ResumeHolding(owner),
             RequestAction::SignOut(()) => HeadsetAction::SignOut,
             RequestAction::StartCall(callee) => HeadsetAction::StartCall { callee },
             RequestAction::AnswerCall(channel) => HeadsetAction::AnswerCall(ChannelId(channel)),

@@ -10,8 +10,11 @@ use rand::RngExt;
 
 use crate::device_lock::CONTACT_CHECK;
 use crate::own_rights::decode_view;
-use crate::talk::Diversion;
+use crate::talk::{Diversion, SelectionRecord};
 use crate::{CallState, Event, Headset, TalkError, TalkMode};
+
+/// Most writes take less time, so a selection rarely costs a message.
+const SELECTION_REPORT_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
@@ -85,13 +88,43 @@ impl Headset {
     pub fn select_channel(&mut self, channel: ChannelId) -> Result<(), TalkError> {
         let view = self.views.applied.clone().ok_or(TalkError::NoView)?;
         self.wearer.ok_or(TalkError::SignedOut)?;
+        let is_changed = self.find_selected_channel() != Some(channel);
         let (transmitter, mut context) = self.borrow_transmitter();
         transmitter.select_channel(channel, &view, &mut context)?;
+        if is_changed {
+            let serial = self.store.get_record().selection_serial.saturating_add(1);
+            let generation = self.store.edit_record(|record| record.selection_serial = serial);
+            self.selection_report_at = (!self.store.is_stored(generation))
+                .then_some(self.listener.input_at + SELECTION_REPORT_DELAY);
+        }
         self.report_selection(&view);
         if self.transmitter.get_diversion().is_some() {
             self.end_conversations(self.listener.input_at);
         }
         Ok(())
+    }
+
+    pub(crate) fn report_unstored_selection(&mut self, now: LocalTime) {
+        let serial = self.store.get_record().selection_serial;
+        if self.selection_report_at.take_if(|time| *time <= now).is_some()
+            && let Some(message) =
+                self.device_reports.edit_details(|details| details.selection_serial = serial)
+        {
+            self.connections.broadcast_message(message, &mut self.outputs);
+        }
+    }
+
+    /// Discards the stored selection, if a relay's `serial` shows that the previous run made a later one.
+    pub(crate) fn verify_selection(&mut self, serial: u32) {
+        if self.store.has_storage && serial > self.store.get_record().selection_serial {
+            self.store.edit_record(|record| {
+                record.selection_serial = serial;
+                if self.views.applied.is_none() {
+                    // This record matches no right.
+                    record.talk_selection = Some(SelectionRecord::default());
+                }
+            });
+        }
     }
 
     /// Call it before the first view. No channel is then selected until `resume_selection` or
@@ -309,7 +342,6 @@ impl Headset {
             self.end_activities(now);
         }
         self.lock.record_sign_in_request();
-        self.requests.set_unlocking_badge(now, holder.map(|_| &*badge));
         self.submit_request(now, RequestAction::SignIn(badge));
         Ok(())
     }
@@ -318,7 +350,6 @@ impl Headset {
     pub fn sign_out(&mut self, now: LocalTime) -> Result<(), RequestError> {
         self.require_pooled()?;
         self.lock.record_sign_out();
-        self.requests.set_unlocking_badge(now, None);
         self.requests.cancel_unsent(RequestKind::SignIn);
         self.end_activities(now);
         if !self.requests.has_request(RequestKind::SignOut) {

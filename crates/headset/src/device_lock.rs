@@ -3,7 +3,7 @@
 
 use std::num::NonZeroU32;
 
-use quayvox_protocol::access::RequestAction;
+use quayvox_protocol::access::{BadgeOwner, RequestAction};
 use quayvox_routing::{UserId, UserKind, Version, View, fold_number};
 use ring::pbkdf2;
 
@@ -44,6 +44,25 @@ pub(crate) struct LockRecord {
     /// Until then, the view that accepted it may have lacked a change of that badge.
     #[prost(uint32, tag = 9)]
     pending_check_count: u32,
+    /// The user of the last view.
+    #[prost(uint32, tag = 10)]
+    acting_user: u32,
+    /// That of the latest accepted request after which the holder's badge was still the last one.
+    #[prost(uint64, tag = 11)]
+    continued_version: u64,
+    /// The holder whose badge has followed a sign-out that may still apply.
+    #[prost(message, optional, tag = 12)]
+    resumed_owner: Option<BadgeOwner>,
+    /// Like `unresolved_count`, for `RequestAction::ResumeHolding`.
+    #[prost(bool, tag = 13)]
+    has_unresolved_resumption: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum HoldingChange {
+    /// It follows from requests that precede the holder's latest badge, or repeat it.
+    Continued,
+    Replaced,
 }
 
 impl LockRecord {
@@ -110,7 +129,37 @@ impl DeviceLock {
 
     /// Returns the last known change of the holder.
     pub fn get_device_version(&self) -> Version {
-        Version(self.record.applied_version.max(self.record.accepted_version))
+        let record = &self.record;
+        Version(record.applied_version.max(record.accepted_version).max(record.continued_version))
+    }
+
+    /// Returns the holder, if the last badge is theirs. A sign-out that preceded it may have applied.
+    fn find_badge_owner(&self) -> Option<BadgeOwner> {
+        let record = &self.record;
+        let is_held = record.accepted_version == record.applied_version
+            && record.acting_user != self.device.0;
+        let holder = (record.badge_serial.filter(|_| is_held))
+            .map(|badge_serial| BadgeOwner { user: record.acting_user, badge_serial });
+        let is_match =
+            record.last_digest == record.accepted_digest && !record.last_digest.is_empty();
+        holder.or(record.resumed_owner).filter(|_| is_match)
+    }
+
+    /// Returns the holder to sign in again, because a sign-out has applied after their badge.
+    pub fn find_resumed_owner(&self) -> Option<BadgeOwner> {
+        self.find_badge_owner().filter(|_| self.record.acting_user == self.device.0)
+    }
+
+    pub fn has_unresolved_resumption(&self) -> bool {
+        self.record.has_unresolved_resumption
+    }
+
+    /// Returns the request for `find_resumed_owner`, unless a sign-in is already accepted.
+    pub fn start_resumption(&mut self) -> Option<RequestAction> {
+        let is_current = self.get_device_version().0 == self.record.applied_version;
+        let owner = self.find_resumed_owner().filter(|_| is_current)?;
+        self.record.has_unresolved_resumption = true;
+        Some(RequestAction::ResumeHolding(owner))
     }
 
     fn compute_digest(&self, badge: &str) -> Vec<u8> {
@@ -129,6 +178,11 @@ impl DeviceLock {
     pub fn record_badge(&mut self, badge: &str, random_bits: u64) {
         self.record.salt.get_or_insert(random_bits);
         self.record.last_digest = self.compute_digest(badge);
+        if self.record.acting_user == self.device.0 {
+            self.record.resumed_owner = None;
+        } else if self.record.has_signed_out {
+            self.record.resumed_owner = self.find_badge_owner();
+        }
         self.record.has_signed_out &= self.record.last_digest != self.record.accepted_digest;
     }
 
@@ -161,7 +215,7 @@ impl DeviceLock {
 
     pub fn record_sign_out(&mut self) {
         self.record.last_digest.clear();
-        self.record.has_signed_out = true;
+        (self.record.has_signed_out, self.record.resumed_owner) = (true, None);
     }
 
     /// `is_signing_in` is whether a further sign-in is queued.
@@ -174,10 +228,24 @@ impl DeviceLock {
         let (digest, is_sign_in) = match action {
             RequestAction::SignIn(badge) => (self.compute_digest(badge), true),
             RequestAction::SignOut(()) => (Vec::new(), false),
+            RequestAction::ResumeHolding(_) if matches!(result, RequestResult::Rejected(_)) => {
+                (self.record.resumed_owner, self.record.has_unresolved_resumption) = (None, false);
+                return;
+            }
+            RequestAction::ResumeHolding(_) => (self.record.accepted_digest.clone(), false),
             _ => return,
         };
         if let RequestResult::Accepted(version) = result {
-            (self.record.accepted_digest, self.record.accepted_version) = (digest, version.0);
+            let is_continued = match action {
+                RequestAction::SignOut(()) => self.record.resumed_owner.is_some(),
+                _ => digest == self.record.accepted_digest,
+            };
+            if is_continued && self.find_badge_owner().is_some() {
+                self.record.continued_version = version.0;
+            } else {
+                (self.record.accepted_digest, self.record.accepted_version) = (digest, version.0);
+                self.record.resumed_owner = None;
+            }
             // Each earlier request now conflicts.
             self.record.unresolved_count = is_signing_in.into();
             self.record.pending_check_count = 0;
@@ -197,12 +265,14 @@ impl DeviceLock {
         record.accepted_digest = OPERATOR_DIGEST.into();
     }
 
-    /// Returns whether someone has signed in or out. `is_signing_in` is whether a request is queued.
-    pub fn apply_view(&mut self, view: &View, is_signing_in: bool) -> bool {
+    /// Returns `None` unless someone has signed in or out. `is_signing_in` is whether a request is queued.
+    pub fn apply_view(&mut self, view: &View, is_signing_in: bool) -> Option<HoldingChange> {
         let version = view.user.holding_changed_at;
         if !self.is_pooled(view) {
-            return false;
+            return None;
         }
+        let previous_owner = self.find_badge_owner();
+        self.record.acting_user = view.user.id.0;
         let previous_serial = self.record.badge_serial.replace(view.user.badge_serial);
         if version.0 == self.record.applied_version {
             // A record of an earlier release has no serial.
@@ -212,26 +282,36 @@ impl DeviceLock {
             {
                 self.invalidate_accepted_badge();
             }
-            return false;
+            return None;
         }
-        let is_by_operator =
-            version > self.get_device_version() && self.record.unresolved_count == 0;
-        let record = &mut self.record;
-        if is_by_operator && view.user.kind != UserKind::Device {
+        let is_by_operator = version > self.get_device_version()
+            && self.record.unresolved_count == 0
+            && !self.record.has_unresolved_resumption;
+        let (record, has_holder) = (&mut self.record, view.user.kind != UserKind::Device);
+        let owner = BadgeOwner { user: view.user.id.0, badge_serial: view.user.badge_serial };
+        let mut is_continued = false;
+        if is_by_operator && has_holder {
             (record.last_digest, record.accepted_digest) =
                 (OPERATOR_DIGEST.into(), OPERATOR_DIGEST.into());
             record.accepted_version = version.0;
         } else if version.0 < record.applied_version {
             // A restore from backup has brought back an earlier holder.
-            record.accepted_version = 0;
+            (record.accepted_version, record.continued_version) = (0, 0);
+        } else if !has_holder {
+            is_continued = previous_owner.and(record.resumed_owner).is_some();
+        } else if previous_owner == Some(owner) || version.0 == record.continued_version {
+            record.accepted_version = record.accepted_version.max(version.0);
+            is_continued = previous_owner == Some(owner);
         }
+        record.resumed_owner.take_if(|_| !is_continued);
+        record.has_unresolved_resumption = false;
         (record.applied_version, record.pending_check_count) = (version.0, 0);
         record.has_signed_out = record.last_digest.is_empty();
         if !is_signing_in {
             // Each earlier request now conflicts.
             record.unresolved_count = 0;
         }
-        true
+        Some(if is_continued { HoldingChange::Continued } else { HoldingChange::Replaced })
     }
 }
 

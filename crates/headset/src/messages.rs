@@ -76,6 +76,7 @@ impl Headset {
                     outputs,
                 );
                 record_enrolment(&mut self.store, true);
+                self.verify_selection(attached.selection_serial);
                 self.link_monitor.record_attachment(attached.answers_probes);
                 for message in self.device_reports.iter_messages() {
                     send_message(connection, message, &mut self.outputs);
@@ -137,8 +138,6 @@ impl Headset {
                 if let Some(version) = self.requests.take_late_call(&reply) {
                     self.call.abandoned_at = Some(version);
                     self.update_routes(now);
-                } else if let Some(version) = self.requests.take_late_sign_out(&reply) {
-                    self.handle_late_sign_out(now, version);
                 } else if let Some((action, result)) = self.requests.handle_reply(now, reply) {
                     self.finish_request(now, action, result);
                 }

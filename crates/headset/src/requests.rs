@@ -21,8 +21,6 @@ const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(400);
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(5);
 /// The longest time for which a sign-out delays a power-off.
 const POWER_OFF_TIMEOUT: Duration = Duration::from_secs(1);
-/// The control group orders a sign-in by the time of its reading only for a minute.
-const MAX_READING_AGE: Duration = Duration::from_secs(55);
 const NO_REPLY_REASON: &str = "no control node answered; existing routes keep carrying voice";
 
 pub(crate) enum RequestResult {
@@ -34,7 +32,6 @@ pub(crate) enum RequestResult {
     Unconfirmed(String),
 }
 
-#[derive(Clone)]
 struct PendingRequest {
     nonce: u64,
     action: RequestAction,
@@ -55,16 +52,7 @@ pub(crate) struct RequestQueue {
     reconcile_at: Option<LocalTime>,
     /// That of the latest call whose outcome is unknown.
     unconfirmed_call_nonce: Option<u64>,
-    unconfirmed_sign_out: Option<PendingRequest>,
-    /// The holder's badge and the time of its reading, while an earlier sign-out may still apply.
-    unlocking_badge: Option<(String, LocalTime)>,
     power_off_deadline: Option<LocalTime>,
-}
-
-/// Takes `nonce` and returns its request's version, if `reply` accepts that request.
-fn take_accepted_version(nonce: &mut Option<u64>, reply: &RequestReply) -> Option<Version> {
-    nonce.take_if(|nonce| reply.outcome() == RequestOutcome::Accepted && *nonce == reply.nonce)?;
-    Some(Revision::from(reply.revision).version)
 }
 
 impl RequestQueue {
@@ -129,53 +117,9 @@ impl RequestQueue {
 
     /// Returns the version that started a call, if `reply` accepts it after its timeout.
     pub fn take_late_call(&mut self, reply: &RequestReply) -> Option<Version> {
-        take_accepted_version(&mut self.unconfirmed_call_nonce, reply)
-    }
-
-    /// Like `take_late_call`, for a sign-out.
-    pub fn take_late_sign_out(&mut self, reply: &RequestReply) -> Option<Version> {
-        let is_final = !reply.is_preparation
-            && matches!(reply.outcome(), RequestOutcome::Accepted | RequestOutcome::Rejected);
-        self.unconfirmed_sign_out.take_if(|request| is_final && request.nonce == reply.nonce)?;
-        self.queue.retain(|pending| pending.nonce != reply.nonce);
-        take_accepted_version(&mut Some(reply.nonce), reply)
-    }
-
-    /// Repeats an unconfirmed sign-out that preceded the holder's badge. Call it only once the device
-    /// has no holder: the copy then cannot apply, and its reply tells whether the original did.
-    pub fn query_sign_out(&mut self, now: LocalTime) {
-        self.unlocking_badge.take_if(|(_, read_at)| now - *read_at > MAX_READING_AGE);
-        if self.queue.is_empty()
-            && self.unlocking_badge.is_some()
-            && let Some(request) = self.unconfirmed_sign_out.clone()
-        {
-            self.queue.push_back(PendingRequest {
-                send_at: now,
-                expires_at: now + REQUEST_TIMEOUT,
-                ..request
-            });
-        }
-    }
-
-    /// `badge` has unlocked the device with no reply. It is `None` when the device locks.
-    pub fn set_unlocking_badge(&mut self, now: LocalTime, badge: Option<&str>) {
-        let may_sign_out =
-            self.unconfirmed_sign_out.is_some() || self.has_request(RequestKind::SignOut);
-        self.unlocking_badge = badge.filter(|_| may_sign_out).map(|badge| (badge.into(), now));
-    }
-
-    /// Queues a sign-in with the unlocking badge, and returns whether there is one. The request keeps
-    /// the age of the reading, so that it overrides no later sign-in.
-    pub fn repeat_sign_in(&mut self, now: LocalTime, nonce: u64) -> bool {
-        let reading = self.unlocking_badge.take();
-        let Some((badge, read_at)) =
-            reading.filter(|(_, read_at)| now - *read_at <= MAX_READING_AGE)
-        else {
-            return false;
-        };
-        self.push_request(now, nonce, RequestAction::SignIn(badge));
-        self.queue.back_mut().into_iter().for_each(|pending| pending.created_at = read_at);
-        true
+        let is_accepted = reply.outcome() == RequestOutcome::Accepted;
+        self.unconfirmed_call_nonce.take_if(|nonce| is_accepted && *nonce == reply.nonce)?;
+        Some(Revision::from(reply.revision).version)
     }
 
     pub fn start_power_off(&mut self, now: LocalTime) {
@@ -225,8 +169,6 @@ impl RequestQueue {
             return Some((pending.action, RequestResult::TimedOut(reason)));
         } else if pending.action.get_kind() == RequestKind::StartCall {
             self.unconfirmed_call_nonce = Some(pending.nonce);
-        } else if pending.action.get_kind() == RequestKind::SignOut {
-            self.unconfirmed_sign_out = Some(pending.clone());
         }
         Some((pending.action, RequestResult::Unconfirmed(reason)))
     }

@@ -9,10 +9,10 @@ use quayvox_protocol::access::{
 };
 use quayvox_protocol::datagram::StreamId;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, Route, UserId, UserKind, Verdict, Version, View};
+use quayvox_routing::{ChannelId, Route, UserId, UserKind, Verdict, View};
 use rand::RngExt;
 
-use crate::device_lock::CONTACT_CHECK;
+use crate::device_lock::{CONTACT_CHECK, HoldingChange};
 use crate::own_rights::decode_view;
 use crate::private_call::{find_answered_continuation, find_continuation};
 use crate::requests::RequestResult;
@@ -30,8 +30,9 @@ impl Headset {
         self.connections
             .set_supervised(now, view.channels.iter().any(|channel| channel.safety_critical));
         self.emergencies.is_personal = !self.lock.is_pooled(&view);
-        if self.lock.apply_view(&view, self.requests.has_request(RequestKind::SignIn)) {
-            self.clear_holder_state(now, previous.as_deref(), &view);
+        let change = self.lock.apply_view(&view, self.requests.has_request(RequestKind::SignIn));
+        if let Some(change) = change {
+            self.clear_holder_state(now, previous.as_deref(), &view, change);
         }
         if view.user.call.is_none() && self.store.get_record().left_call.is_some() {
             self.store.edit_record(|record| record.left_call = None);
@@ -78,8 +79,10 @@ impl Headset {
     pub(crate) fn update_alert_sender(&mut self) {
         let view = self.views.applied.clone().or_else(|| decode_view(&self.store).map(Arc::new));
         if let Some(view) = view {
-            self.emergencies.set_user(self.lock.get_alert_sender(&view));
-            self.may_have_wearer = self.lock.get_wearer(&view).is_some();
+            let sender = self.lock.get_alert_sender(&view);
+            self.emergencies.set_user(sender);
+            self.may_have_wearer =
+                sender != self.config.user || self.lock.get_wearer(&view).is_some();
         }
     }
 
@@ -101,12 +104,7 @@ impl Headset {
         if wearer.is_none() {
             remove_all_routes(&mut routes);
         } else {
-            // Until a hang-up has its reply, a continuation may be that of the same call.
-            let left_call = self.store.get_record().left_call.map(ChannelId);
-            remove_call(
-                &mut routes,
-                left_call.map(|id| find_answered_continuation(view).unwrap_or(id)),
-            );
+            remove_call(&mut routes, self.find_hidden_call());
             self.alert_channels
                 .extend_view(&mut routes, |sender| self.emergencies.carries_voice(sender));
         }
@@ -169,22 +167,32 @@ impl Headset {
     }
 
     /// A new holder gets neither the previous one's settings nor the alerts of another crew.
-    fn clear_holder_state(&mut self, now: LocalTime, previous: Option<&View>, view: &View) {
-        self.listener.volume = Volume::default();
-        self.store
-            .edit_record(|record| (record.talk_selection, record.volume) = Default::default());
-        self.transmitter.clear_selection(&mut self.outputs);
-        if self.lock.suspends_selection {
-            self.transmitter.suspend_selection();
-            self.lock.has_selection_reset = true;
+    fn clear_holder_state(
+        &mut self,
+        now: LocalTime,
+        previous: Option<&View>,
+        view: &View,
+        change: HoldingChange,
+    ) {
+        if change == HoldingChange::Replaced {
+            self.listener.volume = Volume::default();
+            self.store
+                .edit_record(|record| (record.talk_selection, record.volume) = Default::default());
+            self.transmitter.clear_selection(&mut self.outputs);
+            if self.lock.suspends_selection {
+                self.transmitter.suspend_selection();
+                self.lock.has_selection_reset = true;
+            }
+            self.supervision.take_restored_members();
         }
-        self.supervision.take_restored_members();
         if previous.is_some_and(|previous| previous.user.id == view.user.id) {
             return;
         }
         self.update_alert_sender();
-        self.lone_worker.restore_device_interval(now);
-        self.store.edit_record(|record| record.lone_worker = self.lone_worker.get_record());
+        if change == HoldingChange::Replaced {
+            self.lone_worker.restore_device_interval(now);
+            self.store.edit_record(|record| record.lone_worker = self.lone_worker.get_record());
+        }
         // A diversion from before the restart belongs to the previous holder.
         let Some(previous) = previous else {
             if self.call.started_at.take().is_some() {
@@ -278,23 +286,23 @@ impl Headset {
         channel.filter(|_| self.views.applied.as_ref().is_none_or(|view| view.user.call.is_some()))
     }
 
-    /// Signs the holder in again, if the sign-out that applied as `version` preceded their badge.
-    pub(crate) fn handle_late_sign_out(&mut self, now: LocalTime, version: Version) {
-        if version >= self.lock.get_device_version()
-            && self.requests.repeat_sign_in(now, self.rng.random())
-        {
-            let result = RequestResult::Accepted(version);
-            self.lock.record_result(&RequestAction::SignOut(()), &result, true);
-            self.lock.record_sign_in_request();
-            self.update_routes(now);
-        }
+    /// Like `find_left_call`. Until a hang-up has its reply, a continuation may be that of the same call.
+    pub(crate) fn find_hidden_call(&self) -> Option<ChannelId> {
+        let left_call = self.find_left_call()?;
+        self.views.applied.as_deref().and_then(find_answered_continuation).or(Some(left_call))
     }
 
     pub(crate) fn send_requests(&mut self, now: LocalTime) {
-        let view = self.views.applied.as_deref();
-        if view.is_some_and(|view| view.user.kind == UserKind::Device) {
-            self.requests.query_sign_out(now);
+        let is_resumption_due = !self.requests.has_request(RequestKind::SignIn)
+            && (!self.lock.has_unresolved_resumption() || self.requests.may_reconcile(now));
+        if is_resumption_due
+            && self.views.applied.is_some()
+            && let Some(action) = self.lock.start_resumption()
+        {
+            self.store_lock();
+            self.requests.push_request(now, self.rng.random(), action);
         }
+        let view = self.views.applied.as_deref();
         if self.requests.may_reconcile(now)
             && let Some(view) = view
         {
@@ -326,6 +334,8 @@ impl Headset {
         action: RequestAction,
         result: RequestResult,
     ) {
+        let is_resuming = matches!(action, RequestAction::ResumeHolding(_))
+            || self.lock.find_resumed_owner().is_some();
         self.lock.record_result(&action, &result, self.requests.has_request(RequestKind::SignIn));
         let kind = action.get_kind();
         let is_latest = !self.requests.has_request(kind);
@@ -345,7 +355,7 @@ impl Headset {
             (RequestKind::StartCall, RequestResult::Accepted(version)) if is_calling => {
                 self.call.started_at = Some(version)
             }
-            (RequestKind::SignIn, _) if self.wearer.is_some() => {}
+            (RequestKind::SignIn, _) if self.wearer.is_some() || is_resuming => {}
             (RequestKind::StartCall, RequestResult::Accepted(version)) => {
                 self.call.abandoned_at = Some(version)
             }

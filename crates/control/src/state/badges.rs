@@ -81,7 +81,12 @@ impl Badges {
     }
 
     pub fn has_badge(&self, user: &User) -> bool {
-        self.records.get(&user.id).is_some_and(|record| record.serial == user.badge_serial)
+        self.find_hash(user).is_some()
+    }
+
+    pub(super) fn find_hash(&self, user: &User) -> Option<&Bytes> {
+        let record = self.records.get(&user.id)?;
+        (record.serial == user.badge_serial).then_some(&record.hash)
     }
 
     pub(super) fn find_owner<'a>(&self, hash: &Bytes, snapshot: &'a Snapshot) -> Option<&'a User> {

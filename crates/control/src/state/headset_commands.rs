@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use prost::{Message, Oneof};
+use quayvox_protocol::access::BadgeOwner;
 use quayvox_routing::operation::{AnswerCall, EndCall, SignIn, SignOut, StartCall};
 use quayvox_routing::*;
 
@@ -20,6 +21,7 @@ pub enum HeadsetAction {
         badge: String,
     },
     SignOut,
+    ResumeHolding(BadgeOwner),
     /// `callee` is a name, an employee number or a held device's label.
     StartCall {
         callee: String,
@@ -130,6 +132,9 @@ impl HeadsetCommand {
                 }
                 LoggedAction::SignIn(hash)
             }
+            HeadsetAction::ResumeHolding(owner) => {
+                LoggedAction::SignIn(find_resumed_hash(state, request, *owner).unwrap_or_default())
+            }
             HeadsetAction::SignOut => LoggedAction::SignOut(()),
             HeadsetAction::StartCall { callee } => {
                 LoggedAction::StartCall(callee.chars().take(2 * MAX_NAME_LENGTH).collect())
@@ -211,6 +216,20 @@ impl HeadsetCommand {
             Some(LoggedAction::EndCall(_)) => Ok(EndCall { user }.into()),
         }
     }
+}
+
+/// Returns the hash of the badge of `owner`, if the last change of that user's holding is the requesting
+/// device's own sign-out.
+fn find_resumed_hash(state: &State, request: &HeadsetRequest, owner: BadgeOwner) -> Option<Bytes> {
+    let revision = Revision { version: request.holding_version, ..state.snapshot.revision };
+    let user = state.snapshot.users.get(&UserId(owner.user)).filter(|user| {
+        (user.holding_changed_at, user.badge_serial) == (revision.version, owner.badge_serial)
+    })?;
+    let record = state.audit.iter_from(revision).next()?;
+    let is_own_sign_out = record.get_revision() == revision
+        && record.actor.starts_with(ACTOR_PREFIX)
+        && matches!(record.delta.decode_change().ok()?.operations[..], [Operation::SignOut(_)]);
+    state.badges.find_hash(user).filter(|_| is_own_sign_out).cloned()
 }
 
 /// With `answers_crossed_call`, a call to the user who is calling `caller` answers that call.

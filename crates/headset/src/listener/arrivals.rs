@@ -45,7 +45,12 @@ pub(super) struct Budget {
 impl Budget {
     /// Returns whether a frame from a microphone with no delay can play before it expires.
     pub fn covers_transit(&self) -> bool {
-        FRAME_DURATION + MIN_TRANSIT + self.lead_time + EXPIRY_MARGIN <= self.max_delay
+        self.covers_age(FRAME_DURATION + MIN_TRANSIT)
+    }
+
+    /// Returns whether a frame that arrives at `age` can play before it expires.
+    pub fn covers_age(&self, age: Duration) -> bool {
+        age + self.lead_time + EXPIRY_MARGIN <= self.max_delay
     }
 
     fn is_late(&self, age: Duration) -> bool {

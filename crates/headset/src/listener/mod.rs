@@ -54,7 +54,7 @@ pub(crate) struct Listener {
     active: Vec<Talker>,
     idle: BTreeMap<TalkerKey, Box<Talker>>,
     limiter: TalkerLimiter,
-    /// The latest frame that `limiter` has refused.
+    /// The latest frame that `limiter` has refused, or that a slow earpiece leaves no time for.
     pub left_out_frame: Option<FrameId>,
     mixer: Mixer,
     pub volume: Volume,
@@ -144,13 +144,20 @@ impl Listener {
         }
         talker.is_left_out = false;
         let is_routed = talker.gate.is_open(view, &stamp.route);
+        let is_audible = talker.played_delay.is_some();
         let insert_frame = |talker: &mut Talker| {
             talker.insert_frame(now, (frame, capture), budget, connections.get_plan(), is_routed)
         };
         if talker.confine_panic(insert_frame) == Some(true) {
             self.missed_frames.record_received_frame();
-            if is_routed && self.device_delay > MAX_USUAL_DEVICE_DELAY && !budget.covers_transit() {
+            if !is_routed || self.device_delay <= MAX_USUAL_DEVICE_DELAY {
+                return;
+            }
+            if !budget.covers_transit() {
                 self.excessive_delay_until = now + EXCESSIVE_DELAY_HOLD_TIME;
+            }
+            if !is_audible && !budget.covers_age(now - capture.estimate) {
+                self.left_out_frame = Some(stamp.get_id());
             }
         }
     }

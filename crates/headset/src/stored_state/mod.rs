@@ -26,7 +26,7 @@ pub(crate) struct StateStore {
     /// Another program with the same credentials now owns the storage, so nothing is written.
     pub is_replaced: bool,
     /// False if the shell stores nothing. Each edit then counts as stored at once.
-    has_storage: bool,
+    pub has_storage: bool,
     edited: Generation,
     writing: Option<Generation>,
     stored: Generation,

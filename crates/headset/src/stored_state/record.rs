@@ -45,6 +45,9 @@ pub(crate) struct StateRecord {
     /// The alerts whose acknowledgement this headset saw last; newest first.
     #[prost(message, repeated, tag = 26)]
     pub ended_alerts: Vec<quayvox_protocol::access::AlertId>,
+    /// Counts the user's changes of `talk_selection`.
+    #[prost(uint32, tag = 27)]
+    pub selection_serial: u32,
     /// A relay has refused this headset as not enrolled, and none has admitted it since.
     #[prost(bool, tag = 31)]
     pub may_be_revoked: bool,

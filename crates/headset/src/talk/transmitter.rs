@@ -367,6 +367,9 @@ impl Transmitter {
         if self.emergency_microphone.is_open() == is_sending {
             return;
         }
+        if !is_sending {
+            context.supervision.interrupted_channel = self.sender.get_channel();
+        }
         self.sender.flush_burst(context);
         if let (false, Ok(route)) = (is_sending, route) {
             self.sender.start_burst(route, Trigger::Emergency, context);

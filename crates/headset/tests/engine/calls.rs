@@ -396,7 +396,29 @@ fn a_continued_call_stays_hung_up_after_a_restart_without_a_majority() {
     testbed.advance_millis(3000);
     assert_eq!(get_states(&testbed), [Some(CallState::Active), None]);
     assert_eq!(testbed.find_listeners(CALLER), [0; 0]);
+    testbed.send_burst(1000);
+    assert_ne!(testbed.clients[CALLER].find_cue_times(Cue::NotHeard), []);
     testbed.is_control_up = true;
     testbed.advance_millis(12_000);
     assert_eq!(count_calls(&testbed), 0);
+}
+
+#[test]
+fn a_caller_is_told_when_the_other_party_hangs_up_without_a_majority() {
+    let mut testbed = Testbed::start(2);
+    testbed.clients[TALKER].engine.call_user(testbed.now, "user-1").unwrap();
+    testbed.advance_millis(500);
+    testbed.clients[LISTENER].engine.answer_call(testbed.now).unwrap();
+    testbed.advance_millis(500);
+    let call = testbed.clients[TALKER].engine.get_status(testbed.now).call;
+    assert_eq!(call.unwrap().state, CallState::Active);
+    testbed.is_control_up = false;
+    testbed.clear_events();
+    testbed.clients[LISTENER].engine.hang_up(testbed.now);
+    testbed.send_burst(4000);
+    let is_heard = testbed.clients[LISTENER].iter_played().count() > 0;
+    let has_cue = [Cue::CallEnded, Cue::NotHeard, Cue::NoListeners]
+        .into_iter()
+        .any(|cue| !testbed.clients[TALKER].find_cue_times(cue).is_empty());
+    assert!(is_heard || has_cue, "the caller is not heard, and has no cue");
 }

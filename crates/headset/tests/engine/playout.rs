@@ -329,7 +329,6 @@ fn only_an_earpiece_too_slow_for_all_speech_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_talker_is_told_when_both_devices_together_are_too_slow() {
     let mut testbed = Testbed::start(2);
     testbed.clients[TALKER].capture_delay = Duration::from_millis(150);
@@ -338,7 +337,7 @@ fn a_talker_is_told_when_both_devices_together_are_too_slow() {
     let is_heard = testbed.clients[LISTENER].iter_played().count() >= 190;
     let has_cue =
         !testbed.clients[TALKER].find_cue_times(quayvox_headset::Cue::NotHeard).is_empty();
-    assert!(is_heard || has_cue, "known issue: the talker is not heard, and has no cue");
+    assert!(is_heard || has_cue, "the talker is not heard, and has no cue");
 }
 
 #[test]

@@ -584,3 +584,34 @@ fn a_replaced_badge_that_is_read_before_the_first_view_locks_the_unit() {
     assert!(testbed.clients[UNIT].engine.is_ready());
     assert_eq!(find_partners(&mut testbed), [0; 0]);
 }
+
+#[test]
+fn the_commit_of_an_unlock_keeps_a_later_selection() {
+    for (signs_out, outage_ms) in [(false, 0), (false, 1500), (true, 1500), (true, 5000)] {
+        let mut testbed = start_testbed();
+        testbed.apply_change([Operation::join_channel("anna", "crew", false)]);
+        if signs_out {
+            testbed.clients[UNIT].engine.sign_out(testbed.now).unwrap();
+            testbed.advance_until_commit();
+        } else {
+            present_badge(&mut testbed, "nobody", 500);
+        }
+        testbed.set_link_state(UNIT, LinkState::Down);
+        present_badge(&mut testbed, "anna", 0);
+        testbed.clients[UNIT].engine.select_channel(CRANE).unwrap();
+        testbed.advance_millis(outage_ms);
+        testbed.clear_events();
+        testbed.set_link_state(UNIT, LinkState::Up);
+        testbed.advance_millis(4000);
+        assert_eq!(testbed.find_listeners(UNIT), [DRIVER], "{signs_out}, {outage_ms} ms");
+        assert!(signs_out || testbed.clients[UNIT].find_cue_times(Cue::SignedOut).is_empty());
+    }
+}
+
+#[test]
+fn inactivity_counts_after_a_refused_badge() {
+    let mut testbed = start_testbed();
+    testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, Some(5));
+    present_badge(&mut testbed, "nobody", 6000);
+    assert!(testbed.get_alarms(UNIT).contains(&Cue::EmergencyWarning));
+}

@@ -284,7 +284,6 @@ fn an_acknowledgement_directly_after_a_fall_cancels_its_warning() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_sign_out_that_has_no_reply_for_a_minute_does_not_override_a_later_badge() {
     let mut testbed = Testbed::start(1);
     let index = add_held_device(&mut testbed);
@@ -297,8 +296,29 @@ fn a_sign_out_that_has_no_reply_for_a_minute_does_not_override_a_later_badge() {
     testbed.set_link_state(index, LinkState::Up);
     testbed.advance_millis(20_000);
     assert!(testbed.clients[index].engine.is_ready());
-    assert!(
-        !testbed.clients[index].engine.is_signed_out(),
-        "known issue: the holder is signed out"
-    );
+    assert!(!testbed.clients[index].engine.is_signed_out(), "the holder is signed out");
+}
+
+#[test]
+fn a_holding_resumes_after_a_restart_unless_its_badge_or_its_device_has_changed() {
+    for (changes_badge, changes_device) in [(false, false), (true, false), (false, true)] {
+        let mut testbed = Testbed::start(1);
+        let index = add_held_device(&mut testbed);
+        let other_index = testbed.add_pooled_device("other unit");
+        testbed.clients[index].engine.sign_out(testbed.now).unwrap();
+        testbed.advance_until_commit();
+        testbed.set_link_state(index, LinkState::Down);
+        testbed.clients[index].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+        if changes_badge {
+            testbed.assign_badge("anna", "new-badge");
+        } else if changes_device {
+            testbed.clients[other_index].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+        }
+        testbed.advance_millis(1000);
+        testbed.restart_client(index);
+        testbed.advance_millis(3000);
+        let is_signed_out = testbed.clients[index].engine.is_signed_out();
+        assert_eq!(is_signed_out, changes_badge || changes_device);
+        assert_eq!(testbed.clients[other_index].engine.is_signed_out(), !changes_device);
+    }
 }

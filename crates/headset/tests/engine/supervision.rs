@@ -811,3 +811,19 @@ fn a_faulty_one_of_two_headsets_over_the_limit_alarms_again_for_a_cut_but_not_a_
     });
     assert_eq!(lost_counts, [1, 0]);
 }
+
+#[test]
+fn an_emergency_just_after_a_release_gives_no_member_alarm() {
+    let mut testbed = start_burst(3, 0);
+    testbed.finish_burst(0);
+    let (channel, priority) = ("crane".into(), Some(true));
+    testbed.apply_change([UpdateChannel { channel, priority, ..Default::default() }.into()]);
+    testbed.clients[SIGNALLER].engine.select_channel(CRANE).unwrap();
+    testbed.press_talk(SIGNALLER);
+    testbed.advance_millis(1000);
+    testbed.clients[SIGNALLER].engine.release_talk(testbed.now);
+    testbed.advance_millis(100);
+    testbed.clients[SIGNALLER].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(1400);
+    assert_eq!(testbed.get_alarms(DRIVER), []);
+}

@@ -384,3 +384,37 @@ fn a_selection_ends_the_wait_of_voice_activation_for_a_pause() {
     speak_words(&mut testbed, 0.2, 1);
     assert_eq!(collect_captured_channels(&testbed), [CREW, CRANE]);
 }
+
+#[test]
+fn a_crash_before_a_selection_is_stored_sends_no_speech_to_the_previous_channel() {
+    let mut testbed = Testbed::start(3);
+    testbed.apply_change([
+        Operation::join_channel("user-0", "crane", false),
+        Operation::move_user("user-2", "crew", "crane"),
+    ]);
+    testbed.clients[TALKER].engine.select_channel(CREW).unwrap();
+    assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+    testbed.clients[TALKER].is_storage_writable = false;
+    testbed.clients[TALKER].engine.select_channel(CRANE).unwrap();
+    assert_eq!(testbed.find_listeners(TALKER), [2]);
+    testbed.restart_client(TALKER);
+    testbed.advance_millis(2000);
+    let listeners = testbed.find_listeners(TALKER);
+    assert!(!listeners.contains(&LISTENER), "the previous channel hears the talker");
+}
+
+#[test]
+fn a_selection_that_is_stored_late_survives_a_restart() {
+    let mut testbed = Testbed::start(1);
+    testbed.apply_change([Operation::join_channel("user-0", "crane", false)]);
+    testbed.clients[TALKER].is_storage_writable = false;
+    testbed.clients[TALKER].engine.select_channel(CRANE).unwrap();
+    testbed.advance_millis(500);
+    testbed.clients[TALKER].is_storage_writable = true;
+    for _ in 0..2 {
+        testbed.advance_millis(1000);
+        testbed.restart_client(TALKER);
+        testbed.advance_millis(1000);
+        assert_eq!(testbed.clients[TALKER].engine.get_talk_channel(), Some(CRANE));
+    }
+}

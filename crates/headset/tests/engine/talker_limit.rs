@@ -108,3 +108,28 @@ fn safety_critical_speech_displaces_no_call() {
     testbed.clients.iter_mut().for_each(|client| client.amplitude = 0.2);
     assert_talker_is_heard_whole(&mut testbed);
 }
+
+#[test]
+fn a_talker_whom_a_listener_of_many_channels_does_not_get_is_told_so() {
+    let talkers = 2..22;
+    let mut testbed = Testbed::start(talkers.end);
+    testbed.apply_change(talkers.clone().flat_map(|index| {
+        let channel = format!("gang-{index}");
+        [
+            Operation::add_channel(&channel),
+            Operation::join_channel("user-1", &channel, true),
+            Operation::move_user(&format!("user-{index}"), "crew", &channel),
+        ]
+    }));
+    talkers.clone().for_each(|index| testbed.set_talk_mode(index, TalkMode::OpenMicrophone));
+    testbed.advance_millis(2000);
+    testbed.clients[LISTENER].events.clear();
+    testbed.advance_millis(2000);
+    assert_ne!(testbed.clients[LISTENER].iter_played().count(), 0);
+    for index in talkers {
+        let mut played = testbed.clients[LISTENER].iter_played();
+        let is_heard = played.any(|(stamp, _)| stamp.route.talker == UserId(index as u32 + 1));
+        let has_cue = !testbed.clients[index].find_cue_times(Cue::NotHeard).is_empty();
+        assert!(is_heard || has_cue, "talker {index} is not heard, and has no cue");
+    }
+}

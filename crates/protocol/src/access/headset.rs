@@ -140,6 +140,9 @@ pub struct DeviceDetails {
     /// The one channel on which a browser is supervised, or 0 for none. Other headsets omit it.
     #[prost(uint32, optional, tag = "9")]
     pub selected_channel: Option<u32>,
+    /// The serial of the latest talk selection whose write was slow or failed, or 0.
+    #[prost(uint32, tag = "10")]
+    pub selection_serial: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]

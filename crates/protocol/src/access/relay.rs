@@ -83,6 +83,9 @@ pub struct Attached {
     /// it attaches to a third. It differs between sessions, so that their handshakes are paced.
     #[prost(uint32, tag = "2")]
     pub standby_delay_ms: u32,
+    /// The latest non-zero `DeviceDetails::selection_serial` of this headset's earlier sessions.
+    #[prost(uint32, tag = "14")]
+    pub selection_serial: u32,
     /// The relay knows `HeadsetMessage::Probe`.
     #[prost(bool, tag = "15")]
     pub answers_probes: bool,

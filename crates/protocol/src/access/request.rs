@@ -21,6 +21,18 @@ pub enum RequestAction {
     AnswerCall(u32),
     #[prost(uint32, tag = "14")]
     EndCall(u32),
+    /// Reverts the device's own sign-out, which its holder's badge has superseded.
+    #[prost(message, tag = "15")]
+    ResumeHolding(BadgeOwner),
+}
+
+/// Identifies a badge without its value.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct BadgeOwner {
+    #[prost(uint32, tag = "1")]
+    pub user: u32,
+    #[prost(uint32, tag = "2")]
+    pub badge_serial: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -36,7 +48,7 @@ pub enum RequestKind {
 impl RequestAction {
     pub fn get_kind(&self) -> RequestKind {
         match self {
-            Self::SignIn(_) => RequestKind::SignIn,
+            Self::SignIn(_) | Self::ResumeHolding(_) => RequestKind::SignIn,
             Self::SignOut(()) => RequestKind::SignOut,
             Self::StartCall(_) => RequestKind::StartCall,
             Self::AnswerCall(_) => RequestKind::AnswerCall,
@@ -79,7 +91,7 @@ pub struct HeadsetRequest {
     /// For `RequestPhase::Commit`, the version of the reply that prepared the request.
     #[prost(uint64, tag = "5")]
     pub prepared_version: u64,
-    #[prost(oneof = "RequestAction", tags = "10, 11, 12, 13, 14")]
+    #[prost(oneof = "RequestAction", tags = "10, 11, 12, 13, 14, 15")]
     pub action: Option<RequestAction>,
 }
 

@@ -72,6 +72,8 @@ pub(super) struct Sessions {
     /// When to send a whole view, if the last update is still not applied.
     pub view_deadlines: BTreeMap<ConnectionId, LocalTime>,
     pub timed_out: TimedOutSessions,
+    /// See `Attached::selection_serial`.
+    selection_serials: BTreeMap<(UserId, HeadsetId), u32>,
 }
 
 impl Sessions {
@@ -82,6 +84,7 @@ impl Sessions {
             indices: vec![Slab::new(); worker_count],
             view_deadlines: BTreeMap::new(),
             timed_out: TimedOutSessions::new(),
+            selection_serials: BTreeMap::new(),
         }
     }
 
@@ -267,6 +270,11 @@ impl Coordinator {
                 session: address.to_bits(),
                 answers_probes: true,
                 standby_delay_ms,
+                selection_serial: self
+                    .sessions
+                    .selection_serials
+                    .get(&(user, headset))
+                    .map_or(0, |serial| *serial),
             }),
         );
         self.update_local_presence(now, user);
@@ -394,6 +402,11 @@ impl Coordinator {
             Ok(HeadsetMessage::Rights(signed)) => self.accept_rights(now, &signed, None),
             Ok(HeadsetMessage::DeviceDetails(details)) => {
                 session.device_details = Some(details);
+                if details.selection_serial > 0 {
+                    self.sessions
+                        .selection_serials
+                        .insert((user, headset), details.selection_serial);
+                }
                 if let Some(site) = details.site {
                     self.set_session_site(now, connection, SiteId(site));
                 }

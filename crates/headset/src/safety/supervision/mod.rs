@@ -99,6 +99,8 @@ pub(crate) struct Supervision {
     restored_members: Vec<MemberRecord>,
     /// Of the latest frame on any channel.
     last_sequence: u32,
+    /// The channel of the burst that the latest opening of an emergency's microphone has ended.
+    pub interrupted_channel: Option<ChannelId>,
     local: LocalState,
     suspected_faults: DeviceFaults,
     alarms_from: LocalTime,
@@ -261,10 +263,11 @@ impl Supervision {
 
     pub fn record_sent(&mut self, captured_at: LocalTime, stamp: &Stamp) {
         self.last_sequence = stamp.sequence;
-        if stamp.route.channel.get_alert_sender() == Some(stamp.route.talker) {
-            self.channels
-                .values_mut()
-                .for_each(|channel| channel.record_emergency_frame(captured_at));
+        if stamp.route.channel.get_alert_sender() == Some(stamp.route.talker)
+            && let Some(channel) =
+                self.interrupted_channel.and_then(|id| self.channels.get_mut(&id))
+        {
+            channel.record_emergency_frame(captured_at);
         }
         if let Some(channel) = self.channels.get_mut(&stamp.route.channel) {
             channel.record_sent(captured_at, stamp);

@@ -220,9 +220,11 @@ impl Testbed {
             Operation::add_user(name),
             Operation::join_channel(name, channel, false),
         ]);
-        let badge = format!("badge-of-{name}");
-        let hashes =
-            self.control.get_state().badges.hash_assignments(b"key", [&*badge].into_iter());
+        self.assign_badge(name, &format!("badge-of-{name}"));
+    }
+
+    pub fn assign_badge(&mut self, name: &str, badge: &str) {
+        let hashes = self.control.get_state().badges.hash_assignments(b"key", [badge].into_iter());
         let change = Change::from_iter([ChangeBadge { user: name.into() }]);
         let command =
             ChangeCommand { badges: Some(hashes.unwrap().into()), ..ChangeCommand::new(&change) };

@@ -190,7 +190,8 @@ impl Coordinator {
         self.repeat_unapplied_views(now);
         if let Some(snapshot) = &self.snapshot {
             let sessions = self.sessions.by_connection.iter().map(|(connection, session)| {
-                (*connection, session.user, session.headset, session.state.is_reachable)
+                let is_locked = session.device_details.is_some_and(|details| details.is_locked);
+                (*connection, session.user, session.headset, session.state.is_reachable, is_locked)
             });
             self.recorders.run_maintenance(now, snapshot, sessions);
         }

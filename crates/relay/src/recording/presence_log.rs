@@ -9,8 +9,8 @@ use rustc_hash::FxHashMap;
 /// Checkpoints list an unreachable headset for this long, which covers a shift.
 const RETENTION_MS: i64 = 12 * 3_600_000;
 
-/// An attached headset, the user that it acts as, and whether it is reachable.
-pub(super) type SessionPresence = (ConnectionId, UserId, HeadsetId, bool);
+/// An attached headset, the user that it acts as, whether it is reachable, and whether it is locked.
+pub(super) type SessionPresence = (ConnectionId, UserId, HeadsetId, bool, bool);
 
 struct Entry {
     connection: ConnectionId,
@@ -33,7 +33,8 @@ impl PresenceLog {
         sessions: impl Iterator<Item = SessionPresence>,
     ) -> Vec<PresenceRecord> {
         let (mut records, mut connections) = (Vec::new(), Vec::new());
-        for (connection, user, headset, is_reachable) in sessions {
+        for (connection, user, headset, is_reachable, is_locked) in sessions {
+            let is_locked = is_locked && is_reachable;
             connections.push(connection);
             let record =
                 PresenceRecord { user: user.0, headset: headset.0, ..PresenceRecord::default() };
@@ -43,10 +44,10 @@ impl PresenceLog {
                 attached_at_ms: 0,
             });
             (entry.connection, entry.attached_at_ms) = (connection, time_ms);
-            if entry.record.is_reachable != is_reachable {
+            if (entry.record.is_reachable, entry.record.is_locked) != (is_reachable, is_locked) {
                 let silence_ms = if is_reachable { 0 } else { PRESENCE_TIMEOUT.as_millis() as i64 };
                 let since_ms = (time_ms - silence_ms).max(entry.record.since_ms);
-                entry.record = PresenceRecord { is_reachable, since_ms, ..record };
+                entry.record = PresenceRecord { is_reachable, is_locked, since_ms, ..record };
                 records.push(entry.record);
             }
         }

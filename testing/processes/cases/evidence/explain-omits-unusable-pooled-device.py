@@ -1,0 +1,40 @@
+"""`explain` must say that a holder's pooled device is locked or off, and that it was locked.
+
+--control leaves the device usable, and expects no such reason."""
+
+import time
+
+from recording_cluster import format_time, run_scenario, wait_until
+
+
+def lock_device(cluster, is_control):
+    def has_reason(text, *options):
+        return text in cluster.print_ctl("explain", "Anna", "Ben", *options).stdout
+
+    cluster.apply_operations(
+        {"op": "add_channel", "name": "Crane 4", "recorded": True},
+        {"op": "add_device", "label": "A17", "site": "north"},
+    )
+    cluster.add_user("Anna", "Crane 4")
+    cluster.run_ctl("user", "add", "Ben", "--site", "north", "--badge", "B1")
+    cluster.run_ctl("join", "Ben", "Crane 4")
+    cluster.run_ctl("user", "credentials", "A17", "--output", "A17.json")
+    device = cluster.start_headset("A17")
+    device.send_command("sign-in B1")
+    assert wait_until(lambda: device.find_events("signed_in")), "Ben is not signed in"
+    time.sleep(2)
+    if not is_control:
+        device.send_command("sign-in UNKNOWN")
+    time.sleep(6)
+    found = [
+        has_reason("is locked"),
+        has_reason("was locked", "--at", format_time(time.time() - 2)),
+    ]
+    if not is_control:
+        device.stop()
+    time.sleep(5)
+    found.append(has_reason("No relay hears Ben"))
+    return found != [not is_control] * 3 and f"is locked, was locked and is off: {found}"
+
+
+run_scenario(lock_device)

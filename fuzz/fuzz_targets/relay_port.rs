@@ -50,7 +50,7 @@ fn build_disk() -> DiskState {
     ];
     let snapshot = Snapshot::new(Lineage(1)).apply_change(&Change { operations }).unwrap().snapshot;
     let entries = [(b"snapshot".to_vec(), snapshot.encode().into())].into();
-    DiskState { entries, is_current: true, is_damaged: false }
+    DiskState { entries, is_current: true, ..DiskState::default() }
 }
 
 struct Testbed {

@@ -65,7 +65,12 @@ impl Disk {
             (self.records, self.manifest.is_damaged) = (Entries::new(), true);
             let Ok(()) = write_records(&mut self.records, self.manifest, &build_puts(&entries));
         }
-        DiskState { entries, is_current, is_damaged: self.manifest.is_damaged }
+        DiskState {
+            entries,
+            is_current,
+            is_damaged: self.manifest.is_damaged,
+            has_damaged_files: false,
+        }
     }
 
     fn corrupt_record(&mut self) {

@@ -117,7 +117,7 @@ impl Control {
             started_at: now,
             next_tick_at: now,
             majority_seen_at: now,
-            recovery: Recovery::new(&store, is_current, rng.random()),
+            recovery: Recovery::new(&store, is_current, disk.has_damaged_files, rng.random()),
             consensus: Consensus::new(node, store, rng.random())?,
             application: Application::new(&config),
             agreement: Agreement::new(node, config.keyring.clone(), &disk.entries),

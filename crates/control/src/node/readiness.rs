@@ -57,7 +57,7 @@ impl<'a> Readiness<'a> {
             DiskHealth::Damaged
         } else if self.consensus.get_slow_since(self.membership.now).is_some() {
             DiskHealth::Slow
-        } else if has_found_damage {
+        } else if has_found_damage || self.recovery.has_damaged_files {
             DiskHealth::Repaired
         } else {
             DiskHealth::Healthy

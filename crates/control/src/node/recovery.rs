@@ -42,10 +42,11 @@ pub(super) struct Recovery {
     /// The last polls found a majority of empty or damaged disks.
     pub needs_confirmation: bool,
     pub has_found_damage: bool,
+    pub has_damaged_files: bool,
 }
 
 impl Recovery {
-    pub fn new(store: &Store, is_current: bool, seed: u64) -> Self {
+    pub fn new(store: &Store, is_current: bool, has_damaged_files: bool, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             incarnation: rng.random(),
@@ -57,6 +58,7 @@ impl Recovery {
             backup: store.compute_backup_id(),
             needs_confirmation: false,
             has_found_damage: store.is_damaged,
+            has_damaged_files,
             rng,
         }
     }

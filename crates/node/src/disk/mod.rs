@@ -85,7 +85,12 @@ impl Disk {
         runtime_directory: &Path,
         owner: &DiskOwner,
     ) -> Result<(Self, DiskState), OpenDiskError> {
-        Self::open_with(Box::new(DataDirectory::lock(data_directory)?), runtime_directory, owner)
+        let files = Box::new(DataDirectory::lock(data_directory)?);
+        let (disk, state) = Self::open_with(files, runtime_directory, owner)?;
+        Ok((
+            disk,
+            DiskState { has_damaged_files: count_damaged_files(data_directory) > 0, ..state },
+        ))
     }
 
     fn open_with(
@@ -121,7 +126,7 @@ impl Disk {
         }
         let entries = disk.adopt_contents(contents).map_err(OpenDiskError::Database)?;
         let is_damaged = disk.manifest.is_damaged;
-        Ok((disk, DiskState { entries, is_current, is_damaged }))
+        Ok((disk, DiskState { entries, is_current, is_damaged, has_damaged_files: false }))
     }
 
     fn adopt_contents(&mut self, contents: Contents) -> Result<Entries, redb::Error> {

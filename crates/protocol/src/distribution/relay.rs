@@ -128,7 +128,7 @@ pub struct RelayHealth {
     /// It sheds load for over a tenth of the time.
     #[prost(bool, tag = "27")]
     pub is_overloaded: bool,
-    /// The relay's process started on a damaged disk.
+    /// The relay's process started on a damaged disk, or beside files that were set aside as damaged.
     #[prost(bool, tag = "14")]
     pub has_found_disk_damage: bool,
     /// The control nodes that it has received from within `STATUS_TIMEOUT`.

@@ -23,6 +23,8 @@ pub struct DiskState {
     /// Any records may be missing from `entries`. It stays set, across restarts, until the node
     /// writes a batch with `is_current`.
     pub is_damaged: bool,
+    /// A damaged file was set aside, possibly by an earlier process, and is still there.
+    pub has_damaged_files: bool,
 }
 
 /// The condition of a node's disk, from best to worst.

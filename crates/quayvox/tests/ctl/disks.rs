@@ -49,6 +49,13 @@ fn wait_until_confirmation_is_needed(cluster: &DevCluster) {
     cluster.expect_failure("user add Refused --timeout-ms 4500", 3, "refused");
 }
 
+fn wait_for_repair_report(cluster: &DevCluster, name: &str) {
+    cluster.wait_for_result("status", |status| {
+        let mut problems = status["problems"].as_array().unwrap().iter();
+        problems.any(|problem| problem["kind"] == "disk_repaired" && problem["subject"] == *name)
+    });
+}
+
 fn check_random_damage(seeds: Range<u64>) {
     let seed_count = seeds.end - seeds.start;
     let mut cluster = DevCluster::start(&[]);
@@ -75,17 +82,31 @@ fn check_random_damage(seeds: Range<u64>) {
         let damaged_path = get_database_path(&cluster, name).with_extension("redb.damaged-1");
         if fs::remove_file(damaged_path).is_ok() {
             detected_count += 1;
-            cluster.wait_for_result("status", |status| {
-                let mut problems = status["problems"].as_array().unwrap().iter();
-                problems.any(|problem| {
-                    problem["kind"] == "disk_repaired" && problem["subject"] == *name
-                })
-            });
+            wait_for_repair_report(&cluster, name);
         }
     }
     println!("{detected_count} of {seed_count} databases were set aside");
     assert!(detected_count >= seed_count / 3);
     assert_eq!(collect_field(&cluster.run_line("user list"), "name"), expected_users);
+}
+
+#[test]
+fn a_repaired_disk_is_still_reported_after_a_restart() {
+    let mut cluster = DevCluster::start(&[]);
+    for role in [Role::Relay, Role::Control] {
+        let name = &cluster.list_node_names(role)[0];
+        for is_damaged in [true, false] {
+            cluster.signal_node(name, libc::SIGKILL);
+            cluster.wait_for_node_exit(name);
+            if is_damaged {
+                edit_database(&cluster, name, |file| file.truncate(PAGE_SIZE));
+            }
+            cluster.restart_node(name);
+            let result = cluster.run_line(&format!("user add {name}-{is_damaged}"));
+            wait_until_converged(&cluster, &result["version"]);
+        }
+        wait_for_repair_report(&cluster, name);
+    }
 }
 
 #[test]

@@ -99,6 +99,12 @@ impl Coordinator {
         self.send_to_controls(self.build_status_message());
     }
 
+    /// During a recovery, damage that an earlier process repaired would count as its cause.
+    fn has_disk_damage_to_report(&self) -> bool {
+        let store = &self.replica.store;
+        store.has_found_damage || (store.has_damaged_files && self.lifecycle.is_current())
+    }
+
     fn sample_health(&self, now: LocalTime) -> HealthSample {
         let sessions = &self.sessions.by_connection;
         let reachable_count =
@@ -106,7 +112,7 @@ impl Coordinator {
         HealthSample {
             is_disk_failing: self.replica.store.has_failed(),
             gateway_certificate_hashes: self.reports.gateway_certificate_hashes.clone(),
-            has_found_disk_damage: self.replica.store.has_found_damage,
+            has_found_disk_damage: self.has_disk_damage_to_report(),
             heard_control_nodes: self.controls.iter_heard_nodes(now).map(|node| node.0).collect(),
             reachable_headset_count: reachable_count as u32,
             silent_headset_count: (sessions.len() - reachable_count) as u32,
@@ -127,12 +133,13 @@ impl Coordinator {
     pub(super) fn send_complete_report(&mut self, now: LocalTime, connection: ConnectionId) {
         let sessions = self.sessions.by_connection.values().map(describe_session).collect();
         let messages = [
-            self.build_status_message(),
-            // A connection can open before the first sample.
+            // A connection can open before the first sample. The status follows, because it makes
+            // the relay reachable, with the health that the control node has by then.
             RelayToControl::Health(RelayHealth {
-                has_found_disk_damage: self.replica.store.has_found_damage,
+                has_found_disk_damage: self.has_disk_damage_to_report(),
                 ..self.reports.health.get_health().clone()
             }),
+            self.build_status_message(),
         ];
         for message in
             messages.into_iter().chain(self.alerts.iter_alerts(now).map(RelayToControl::Alert))

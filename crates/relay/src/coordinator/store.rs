@@ -57,6 +57,7 @@ struct SignatureTrailer {
 #[derive(Default)]
 pub(super) struct Store {
     pub has_found_damage: bool,
+    pub has_damaged_files: bool,
     /// The stored deltas that lead to the loaded routes.
     pub loaded_deltas: Vec<Delta>,
     unwritten_deltas: Vec<Delta>,
@@ -81,7 +82,7 @@ impl Store {
     /// A damaged disk yields no routes: what remains may be older than a revision that this relay
     /// has confirmed, and would restore a lost right.
     pub fn load(disk: &DiskState, keyring: &dyn Keyring) -> (Self, Option<Routes>) {
-        let mut store = Self::default();
+        let mut store = Self { has_damaged_files: disk.has_damaged_files, ..Self::default() };
         let result = store.read_entries(&disk.entries, keyring);
         if let Err(error) = &result {
             tracing::error!(%error, "ignoring stored routes; a current node will supply them");

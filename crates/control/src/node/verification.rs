@@ -474,7 +474,7 @@ fn build_repairs(state: &State, update: &Update) -> Vec<Command> {
 /// whether the log has lost one. With no other relay, nothing shows that.
 fn iter_enrolled_relays(store: &Store) -> impl Iterator<Item = &Node> {
     let iter_relays = || store.state.snapshot.topology.iter_nodes(Role::Relay);
-    let is_enrolled = |relay: &Node| !store.state.unenrolled_nodes.contains(&relay.id);
+    let is_enrolled = |relay: &Node| !store.state.is_unenrolled(relay);
     let has_enrolled_relay = iter_relays().any(is_enrolled);
     iter_relays().filter(move |relay| is_enrolled(relay) || !has_enrolled_relay)
 }

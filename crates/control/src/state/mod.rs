@@ -44,7 +44,7 @@ mod voices;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use quayvox_routing::{NodeId, Operation, Revision, Role, Snapshot, Version};
+use quayvox_routing::{Node, NodeId, Operation, Revision, Role, Snapshot, Version};
 
 use crate::{Evidence, Rejection, RejectionCause, Request};
 
@@ -144,6 +144,42 @@ impl State {
                 "this change needs every relay to be upgraded and reachable; upgrade, start or remove {}",
                 relay.name
             )))
+        })
+    }
+
+    /// Returns whether `node` has never had a certificate. `unenrolled_nodes` lacks the nodes that
+    /// version 0.2.0 added; for those, the token that came with the addition must be unused.
+    pub fn is_unenrolled(&self, node: &Node) -> bool {
+        let mut tokens =
+            self.enrolments.tokens.values().filter(|token| token.node == Some(node.id.0));
+        self.unenrolled_nodes.contains(&node.id)
+            || (!self.upgraded_nodes.contains(&node.id)
+                && self.certificates.find_record(node.into()).is_none()
+                && tokens.next().is_some_and(|token| self.is_unused_first_token(node, token))
+                && tokens.next().is_none())
+    }
+
+    /// Returns false if the audit log has a later gap, which may hide a redemption.
+    fn is_unused_first_token(&self, node: &Node, token: &EnrolmentToken) -> bool {
+        const MAX_TOKEN_DELAY_MS: i64 = 10_000;
+        let Some(origin) = token.origin.as_ref().filter(|_| !token.is_redeemed) else {
+            return false;
+        };
+        let (start_ms, end_ms) = (origin.time_ms - MAX_TOKEN_DELAY_MS, origin.time_ms);
+        let mut records = (self.audit).iter_selected(|segment| {
+            segment.min_time_ms <= end_ms && start_ms <= segment.max_time_ms
+        });
+        let is_addition = |operation: &Operation| matches!(operation, Operation::AddNode(added) if *added.name == *node.name);
+        records.any(|record| {
+            (start_ms..=end_ms).contains(&record.time_ms)
+                && self.audit.bases.get_next(&record.get_revision()).is_none()
+                && record
+                    .delta
+                    .decode_change()
+                    .unwrap_or_default()
+                    .operations
+                    .iter()
+                    .any(is_addition)
         })
     }
 

@@ -298,9 +298,15 @@ fn commit_command(cluster: &mut Cluster, key: &str, command: Command) {
 
 #[test]
 fn reboot_waits_for_an_added_relay_only_once_it_may_have_enrolled() {
-    for (is_enrolled, is_rolled_back) in [(false, false), (true, false), (true, true)] {
+    let cases = [(false, false), (true, false), (true, true)];
+    for (rules_version, (is_enrolled, is_rolled_back)) in
+        [2, 3].map(|rules_version| cases.map(|case| (rules_version, case))).concat()
+    {
         let (mut cluster, hash) = (start_with_relays(1), crate::hash_token("node"));
-        cluster.commit_operation(1, build_add_node(4, Role::Relay));
+        let request =
+            Request::new("add", &quayvox_routing::Change::from(build_add_node(4, Role::Relay)));
+        let outcome = cluster.execute_request(1, Request { rules_version, ..request });
+        assert!(matches!(outcome, Outcome::Acknowledged(_)));
         let token = crate::EnrolmentToken {
             hash: hash.clone(),
             node: Some(4),

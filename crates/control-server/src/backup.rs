@@ -167,8 +167,9 @@ pub fn restore_disk(
     Ok(disk.write(&create_genesis_from_backup(state, &new_addresses))?)
 }
 
-#[test]
-fn trimmed_backup_marks_its_missing_audit_records() {
+/// Returns a state that exceeds one request, and what a restore keeps of it.
+#[cfg(test)]
+fn trim_large_backup() -> [State; 2] {
     use quayvox_control::{Command, Request};
     use quayvox_routing::{Change, Operation};
     let mut state = State::default();
@@ -179,6 +180,19 @@ fn trimmed_backup_marks_its_missing_audit_records() {
     let padding = Command::LogAdministration(" ".repeat(MAX_REQUEST_SIZE - REQUEST_OVERHEAD));
     state.apply_request(&Request::new("padding", padding)).unwrap();
     let trimmed = State::decode(&fit_into_request(state.encode().into()).unwrap()).unwrap();
+    [state, trimmed]
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn large_backup_keeps_its_audit_records() {
+    let [expected_count, count] = trim_large_backup().map(|state| state.audit.iter().count());
+    assert!(count == expected_count, "known issue: {count} of {expected_count} records are kept");
+}
+
+#[test]
+fn trimmed_backup_marks_its_missing_audit_records() {
+    let [state, trimmed] = trim_large_backup();
     assert_eq!([&state, &trimmed].map(|state| state.iter_audit_gaps().count()), [0, 1]);
     let record = trimmed.administration_log.iter().next_back().unwrap();
     assert!(record.summary.starts_with("omit the backup's audit records up to version 2"));

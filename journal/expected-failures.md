@@ -19,9 +19,9 @@ sweep's worst point was 6.7 below repair off. Hidden talkers on MCS 0 to 1 lose 
 
 | Case | Argument |
 | --- | --- |
-| A control node resumes from a memory snapshot | Its disk and memory equal those of a node that was only paused. With the other holder of a change down, the remaining majority cannot tell the two apart, and must serve in the second case. It needs a counter outside the machine, such as a VM generation id, which was not tried |
+| A control node resumes from a memory snapshot | Its disk and memory equal those of a node that was only paused. With the other holder of a change down, the remaining majority cannot tell the two apart, and must serve in the second case. [Evidence from the leader and the relays](memory-snapshot-loses-change.md) now decides it where one of them runs. Otherwise it needs a counter outside the machine, such as a VM generation id, which was not tried |
 | A majority reboots while a voter stays down | The converse: a reboot leaves the same evidence as a rollback, and the absent voter may hold the only copy of a change. Serving would break promise 1 |
-| Two control nodes start with different clocks | One slow clock and one fast clock give the same two samples. Taking the later one would run schedules early. Relays' clocks could break the tie, which was not tried |
+| Two control nodes start with different clocks | One slow clock and one fast clock give the same two samples. Taking the later one would run schedules early. [Relays' clocks](slow-clock-delays-schedule.md) now break the tie, where two run |
 | A directory of 0.1.0 from another cluster, with equal names and addresses | Formats 1 and 2 store no cluster id. Verifying a stored signature at the migration might decide it, and was not tried |
 | A pooled device has lost its state, with no majority | Nothing on it says whether its holder had signed out, and sign-ins need a majority |
 | A crash before a selection is stored | The restarted headset has the same state as one whose user never selected. Withholding speech until the write ends would not stop the old channel from returning |

@@ -1,6 +1,7 @@
 //! The time by which rights expire and schedules run: the median of the control nodes' clocks, so
 //! that one wrong clock has no effect. See journal/cluster-time.md.
 
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use imbl::OrdMap;
@@ -14,6 +15,9 @@ const LOCAL_TOLERANCE_MS: u64 = 2000;
 const MIN_REPORTED_SKEW_MS: u64 = 10_000;
 /// The local clock is sampled far more often, unless the process is paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+
+/// Relays at one address may share a clock.
+const MIN_RELAY_HOST_COUNT: usize = 2;
 
 /// A Unix time that advances with the monotonic clock.
 #[derive(Clone, Copy)]
@@ -32,6 +36,8 @@ impl ClockSample {
 pub struct ClusterClock {
     /// Includes the local node.
     samples: OrdMap<NodeId, ClockSample>,
+    /// By host. They only decide a tie, and so confirm no time.
+    relay_samples: OrdMap<IpAddr, ClockSample>,
     estimate: Option<ClockSample>,
     /// Several clocks have contributed to an estimate.
     is_confirmed: bool,
@@ -56,6 +62,29 @@ impl ClusterClock {
         if !self.detect_pause(now, local_node) {
             self.record_sample(now, node, time_ms);
         }
+    }
+
+    /// `host` must have no control node, whose clock would count twice.
+    pub fn record_relay_sample(
+        &mut self,
+        now: Instant,
+        local_node: NodeId,
+        host: IpAddr,
+        time_ms: i64,
+    ) {
+        if !self.has_majority && !self.detect_pause(now, local_node) {
+            self.relay_samples.insert(host, ClockSample { taken_at: now, time_ms });
+        }
+    }
+
+    /// Returns whether several hosts of relays report, and each agrees with `time_ms`.
+    fn matches_relay_clocks(&self, now: Instant, time_ms: i64) -> bool {
+        let samples = self.relay_samples.values();
+        let samples =
+            Vec::from_iter(samples.filter(|sample| now - sample.taken_at <= SAMPLE_LIFETIME));
+        samples.len() >= MIN_RELAY_HOST_COUNT
+            && (samples.iter())
+                .all(|sample| sample.project_time_ms(now).abs_diff(time_ms) <= LOCAL_TOLERANCE_MS)
     }
 
     /// Returns whether a pause has just ended. Call it before each sample of `local_node`.
@@ -83,7 +112,10 @@ impl ClusterClock {
             Vec::from_iter(self.samples.values().map(|sample| sample.project_time_ms(now)));
         times.sort_unstable();
         let (lower, upper) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
+        let is_tie = !self.has_majority && lower.abs_diff(upper) > 2 * LOCAL_TOLERANCE_MS;
         let median = match self.get_time_ms(now).filter(|_| self.is_confirmed) {
+            _ if is_tie && self.matches_relay_clocks(now, lower) => lower,
+            _ if is_tie && self.matches_relay_clocks(now, upper) => upper,
             Some(previous) if times.len() == 1 && voter_count > 1 => previous,
             Some(previous) if previous.abs_diff(upper) < previous.abs_diff(lower) => upper,
             None if lower < min_time_ms - MIN_REPORTED_SKEW_MS as i64 => upper,
@@ -198,6 +230,27 @@ mod tests {
             clock.record_sample(now, local, HOUR_MS + elapsed_ms);
             clock.update_estimate(now, local, 3, 0);
             assert_eq!(clock.get_time_ms(now), Some(HOUR_MS + elapsed_ms));
+        }
+    }
+
+    #[test]
+    fn relays_decide_a_tie_only_if_several_report_and_all_agree() {
+        let cases: [(i64, &[i64]); 4] = [(-3, &[0, 0]), (3, &[0, 0]), (3, &[3]), (3, &[3, 3, 0])];
+        for (control_error, relay_errors) in cases {
+            let (mut clock, now, local) = (ClusterClock::default(), Instant::now(), NodeId(0));
+            clock.record_sample(now, local, (9 + control_error) * HOUR_MS);
+            clock.record_sample(now, NodeId(1), 9 * HOUR_MS);
+            clock.update_estimate(now, local, 3, 0);
+            for (host, error) in (1..).zip(relay_errors) {
+                clock.record_relay_sample(
+                    now,
+                    local,
+                    [192, 0, 2, host].into(),
+                    (9 + error) * HOUR_MS,
+                );
+            }
+            clock.update_estimate(now, local, 3, 0);
+            assert_eq!(clock.get_time_ms(now), Some(9 * HOUR_MS), "{relay_errors:?}");
         }
     }
 

@@ -9,6 +9,8 @@ use arc_swap::ArcSwap;
 use jiff::Timestamp;
 use quayvox_control::{AlertRecorder, Control, Event, HeadsetRequests, Outcome, RequestId};
 use quayvox_node::{Clock, EventLoop, Renewal};
+use quayvox_protocol::distribution::{RelayReport, RelayToControl};
+use quayvox_routing::{NodeId, Role};
 use tokio::sync::oneshot;
 
 use crate::audit_archive::ArchiveStatus;
@@ -165,9 +167,21 @@ impl Driver {
         self.control.set_wall_clock(time_ms);
     }
 
+    fn record_relay_clock(&mut self, relay: NodeId, message: &RelayToControl) {
+        let NodeState { clock, status, replicated, .. } = &mut self.state;
+        let topology = &replicated.snapshot.topology;
+        if let RelayToControl::Status(RelayReport { wall_clock_ms: Some(time_ms), .. }) = message
+            && let Some(host) = topology.nodes.get(&relay).map(|relay| relay.address.ip())
+            && topology.iter_nodes(Role::Control).all(|node| node.address.ip() != host)
+        {
+            clock.record_relay_sample(Instant::now(), status.node, host, *time_ms);
+        }
+    }
+
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::RelayMessage { relay, message } => {
+                self.record_relay_clock(relay, &message);
                 let time_ms = self.state.clock.get_time().as_millisecond();
                 self.alerts.handle_relay_message(&mut self.control, time_ms, relay, &message);
                 let times = (self.clock.now(), time_ms);

@@ -85,6 +85,9 @@ pub struct RelayReport {
     /// The greatest `RejectionDigests::administration_time_ms` that it has received.
     #[prost(int64, optional, tag = "20")]
     pub administration_time_ms: Option<i64>,
+    /// The host's Unix time.
+    #[prost(int64, optional, tag = "21")]
+    pub wall_clock_ms: Option<i64>,
 }
 
 /// Alerts whose acknowledgement is in the audit log, for a control group whose disks have rolled back.

@@ -26,6 +26,7 @@ pub(super) struct Reports {
     changed_sessions: BTreeSet<(UserId, HeadsetId)>,
     next_status_at: LocalTime,
     health: HealthDetector,
+    pub wall_clock_ms: Option<i64>,
     pub gateway_certificate_hashes: Vec<bytes::Bytes>,
     /// By worker index.
     pub traffic: BTreeMap<usize, WorkerTraffic>,
@@ -176,6 +177,7 @@ impl Coordinator {
                 .map(|traffic| traffic.datagrams_per_s)
                 .sum(),
             administration_time_ms: self.replica.store.get_rejections().administration_time_ms,
+            wall_clock_ms: self.reports.wall_clock_ms,
             has_recovery_data: !self.replica.store.get_rejections().digests.is_empty()
                 || (!self.peers.is_spare && self.alerts.has_closed_alerts()),
         })

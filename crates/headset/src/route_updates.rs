@@ -386,8 +386,15 @@ impl Headset {
 
     pub(crate) fn offer_alerts(&mut self, now: LocalTime) {
         let mut has_sent = false;
-        self.emergencies.handle_timeout(now, |message| {
+        let user = self.emergencies.get_user();
+        self.emergencies.handle_timeout(now, |mut message| {
             has_sent = true;
+            if let HeadsetMessage::OfferAlert(alert) = &mut message
+                && alert.id.user == user.0
+                && alert.is_open()
+            {
+                self.connections.locate_alert(now, alert);
+            }
             self.connections.broadcast_message(message, &mut self.outputs)
         });
         if has_sent {

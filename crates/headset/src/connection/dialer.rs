@@ -119,7 +119,7 @@ impl Connections {
         self.handshakes.end_retry_delays(now, has_lost_last_session);
         self.close_expired_handshake(now, outputs);
         self.update_search(now);
-        if self.handshakes.is_empty()
+        if (self.handshakes.is_empty() || is_live && self.handshakes.are_all_stalled(now))
             && let Some(node) = self.sites.discovery_queue.pop()
             && self.get_availability(now, node) == Availability::Untried
         {
@@ -420,7 +420,13 @@ impl Connections {
         }
         let (service, is_fallback) =
             (self.get_service(now), !is_discovery && relay.site != self.sites.site);
-        if !(self.is_handshake_due(now) || is_fallback && self.needs_initial_fallback()) {
+        // Behind an isolated primary, a discovery carries an alert.
+        let is_urgent =
+            is_discovery && self.get_primary().is_some_and(|primary| primary.is_isolated);
+        if !(is_urgent
+            || self.is_handshake_due(now)
+            || is_fallback && self.needs_initial_fallback())
+        {
             return false;
         }
         if !self.handshakes.allows_attempt(node, relay.site)

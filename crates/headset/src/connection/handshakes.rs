@@ -118,6 +118,10 @@ impl Handshakes {
         self.attempts.iter().filter(is_stalled).map(|attempt| attempt.node)
     }
 
+    pub fn are_all_stalled(&self, now: LocalTime) -> bool {
+        self.iter_stalled_relays(now).count() == self.attempts.len()
+    }
+
     pub fn is_relay_dead(&self, node: NodeId) -> bool {
         self.attempts.iter().any(|attempt| attempt.node == node && attempt.is_relay_dead)
     }

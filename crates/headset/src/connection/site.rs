@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_audio::Cue;
+use quayvox_protocol::access::Alert;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Node, NodeId, Role, SiteId, Topology};
 
@@ -16,6 +17,8 @@ use crate::{Event, HeadsetConfig};
 const REMOTE_ROUND_TRIP: Duration = Duration::from_millis(10);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(300);
 const FIRST_HOME_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// While the user's alert is open, and the primary is remote or isolated.
+const ALERT_DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct SiteSelector {
     pub topology: Arc<Topology>,
@@ -29,6 +32,10 @@ pub(super) struct SiteSelector {
     pub discovery_queue: Vec<NodeId>,
     /// `None` if discovery is off.
     next_discovery_at: Option<LocalTime>,
+    /// Replaces `next_discovery_at` if no relay of a site answers. The interval doubles.
+    discovery_retry_at: LocalTime,
+    discovery_retry_interval: Duration,
+    next_alert_discovery_at: LocalTime,
     /// The configured site, which the headset prefers whenever it is near.
     home_site: SiteId,
     /// When discovery last left `home_site`, and when it measures that site again.
@@ -47,6 +54,9 @@ impl SiteSelector {
             ranked_relays: Vec::new(),
             discovery_queue: Vec::new(),
             next_discovery_at: config.discovers_site.then(LocalTime::default),
+            discovery_retry_at: LocalTime::default(),
+            discovery_retry_interval: FIRST_HOME_PROBE_INTERVAL,
+            next_alert_discovery_at: LocalTime::default(),
             home_site: config.site,
             left_home_at: LocalTime::default(),
             next_home_probe_at: LocalTime::default(),
@@ -118,7 +128,18 @@ impl SiteSelector {
     /// Continues the discovery of `site` with the relay that follows `failed_relay`.
     pub fn queue_next_discovery(&mut self, site: SiteId, failed_relay: NodeId) {
         let relays = self.rank_relays(site).into_iter();
-        self.discovery_queue.extend(relays.skip_while(|relay| *relay != failed_relay).nth(1));
+        match relays.skip_while(|relay| *relay != failed_relay).nth(1) {
+            Some(relay) => self.discovery_queue.push(relay),
+            None => {
+                self.next_discovery_at =
+                    self.next_discovery_at.map(|time| time.min(self.discovery_retry_at))
+            }
+        }
+    }
+
+    fn queue_other_sites(&mut self) {
+        self.discovery_queue =
+            self.iter_other_sites().filter_map(|relays| relays.first().copied()).collect();
     }
 
     pub fn rank_serving_relays(&self) -> Vec<NodeId> {
@@ -170,11 +191,30 @@ impl Connections {
             self.sites.next_discovery_at = Some(now);
         } else if now >= next_discovery_at {
             self.sites.next_discovery_at = Some(now + DISCOVERY_INTERVAL);
-            self.sites.discovery_queue = self
-                .sites
-                .iter_other_sites()
-                .filter_map(|relays| relays.first().copied())
-                .collect();
+            let interval = (self.sites.discovery_retry_interval * 2).min(DISCOVERY_INTERVAL);
+            (self.sites.discovery_retry_at, self.sites.discovery_retry_interval) =
+                (now + interval, interval);
+            self.sites.queue_other_sites();
+        }
+    }
+
+    /// Prepares an offer of the user's own open `alert`, so that it reaches the local dispatchers.
+    pub fn locate_alert(&mut self, now: LocalTime, alert: &mut Alert) {
+        let Some(primary) = self.get_primary() else { return };
+        let round_trip = self.sites.next_discovery_at.and(get_round_trip(primary));
+        // A visitor whose home site is cut off cannot tell that from a fallback to a near site.
+        if primary.site != self.sites.site
+            && round_trip.is_some_and(|time| time < REMOTE_ROUND_TRIP)
+        {
+            alert.later_sites.push(primary.site.0);
+        }
+        // A session of a discovery gets the alert too.
+        if (primary.is_isolated || round_trip.is_some_and(|time| time > REMOTE_ROUND_TRIP))
+            && now >= self.sites.next_alert_discovery_at
+            && self.sites.discovery_queue.is_empty()
+        {
+            self.sites.next_alert_discovery_at = now + ALERT_DISCOVERY_INTERVAL;
+            self.sites.queue_other_sites();
         }
     }
 

@@ -30,8 +30,9 @@ impl Coordinator {
         let is_dispatcher = snapshot.users.get(&holder).is_some_and(|user| user.dispatcher);
         if is_sender {
             self.alerts.merge_age(now, &offer);
-            let site = Some(session.site).filter(|site| snapshot.topology.sites.contains_key(site));
-            self.alerts.merge_sites(id, site, OfferCause::Originated);
+            let sites = offer.later_sites.iter().copied().map(SiteId).chain([session.site]);
+            let sites = sites.filter(|site| snapshot.topology.sites.contains_key(site));
+            self.alerts.merge_sites(id, sites, OfferCause::Originated);
         }
         if self.alerts.get_alert(now, id).is_none()
             && (offer.is_open() || is_sender || is_dispatcher)

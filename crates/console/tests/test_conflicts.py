@@ -206,3 +206,16 @@ def test_a_patch_contains_each_confirmed_channel(console, cluster, crew, has_lef
     entry = console.last_change.inner_text()
     if "Conflict" not in entry and yard in entry:
         assert yard in str(cluster.call_api("/v1/patches")), entry
+
+
+def test_undo_is_withdrawn_after_a_colleague_changes_the_same_thing(console, cluster, crew):
+    for name in [crew.talker, crew.listener]:
+        console.page.keyboard.press("Escape")
+        console.search_board(crew.suffix)
+        console.find_member(crew.channel, name).click()
+        console.click_button("Mute")
+        console.expect_change(f"Mute {name}")
+    cluster.run_ctl("unmute", crew.talker)
+    expect(console.page.get_by_role("button", name="Undo")).to_have_count(1)
+    console.click_button("Undo")
+    console.expect_change(f"Undo: Mute {crew.listener}")

@@ -124,3 +124,18 @@ def test_playback_is_offered_only_with_the_right(open_console, cluster, crew):
         show_timeline(console, crew.channel).get_by_role("button", name="Export incident").click()
     with zipfile.ZipFile(download.value.path()) as archive:
         assert archive.namelist() == ["timeline.json", "timeline.csv"]
+
+
+@pytest.fixture
+def former_name(cluster: Cluster, crew) -> str:
+    name = f"Former {crew.suffix}"
+    for old_name, new_name in [(crew.channel, name), (name, crew.channel)]:
+        cluster.apply_operations({"op": "update_channel", "channel": old_name, "name": new_name})
+    return name
+
+
+def test_a_burst_after_a_rename_plays_from_the_former_name(console, former_name, burst_time):
+    console.page.evaluate(RECORD_PEAKS)
+    timeline = show_timeline(console, former_name)
+    timeline.get_by_role("button", name="Play", exact=True).first.click()
+    wait_until(lambda: console.page.evaluate("peaks.some((peak) => peak > 0.05)"))

@@ -1,5 +1,6 @@
 """Rosters and schedules that meet an earlier or later change, or an outage."""
 
+import re
 import time
 from datetime import UTC, datetime
 from urllib.error import HTTPError
@@ -42,6 +43,7 @@ def test_undoing_a_join_keeps_a_later_assignment(console, cluster, crew, method)
     console.click_button("Join")
     console.submit_dialog(name=crew.other_channel)
     console.expect_change("Join")
+    version = re.search(r"Version (\d+)", console.last_change.inner_text())[1]
     roster = f"Name;Channel\n{crew.talker};{crew.other_channel}".encode()
     if method == "apply":
         cluster.call_api("/v1/rosters/apply", roster)
@@ -53,8 +55,9 @@ def test_undoing_a_join_keeps_a_later_assignment(console, cluster, crew, method)
         cluster.apply_operations(
             {"op": "move", "user": crew.talker, "from": crew.channel, "to": crew.other_channel}
         )
-    with console.page.expect_response("**/undo"):
-        console.last_change.get_by_role("button", name="Undo").press("Enter")
+    expect(console.last_change.get_by_role("button", name="Undo")).to_have_count(0)
+    with pytest.raises(HTTPError, match="409"):
+        cluster.call_api(f"/v1/changes/{version}/undo", {"key": f"undo-{version}"})
 
     assert cluster.run_ctl("user", "show", crew.talker)["channels"] == [crew.other_channel]
 

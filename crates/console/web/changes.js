@@ -18,6 +18,9 @@ const MAX_ENTRY_COUNT = 30;
 /** Browsers refuse a URL of over 1 MB. */
 const MAX_LINK_LENGTH = 500_000;
 const EFFECT_POLL_MS = 1000;
+const MIN_UNDO_CHECK_DELAY_MS = 250;
+/** A preview replays the audit log, so the next waits for this multiple of its duration. */
+const UNDO_CHECK_DELAY_FACTOR = 20;
 /** @type {Record<string, string>} */
 const FAILURE_STATES = { conflict: "Conflict", refused: "Refused", forbidden: "Not permitted" };
 /** @type {Record<string, string>} Every other state is a failure. */
@@ -46,6 +49,7 @@ const STATE_TONES = {
  * @property {string} [detail]
  * @property {number} [version]
  * @property {number} [lineage]
+ * @property {number} [checkedVersion] The version at the last preview of its undo.
  * @property {string[]} [skippedNames]
  * @property {string[]} [laggingNames]
  */
@@ -147,6 +151,7 @@ export function createChangePane() {
   renderEntries();
   // A restore ends every undo.
   subscribeTo("status", renderList);
+  subscribeTo("routes", withdrawConflictingUndos);
   const heading = createElement("div", "pane-heading", createElement("h2", {}, "Your changes"));
   return createElement("section", { className: "history", ariaLabel: "Your changes" }, heading, list.element);
 }
@@ -267,6 +272,7 @@ async function sendAttempt(entry, mayHaveApplied = entry.state === "Outcome unkn
     if (!is_empty) {
       followEffect(entry);
       withdrawFailingUndos(entry);
+      withdrawConflictingUndos();
     }
     return { isAcknowledged: true };
   } catch (cause) {
@@ -290,29 +296,40 @@ async function sendAttempt(entry, mayHaveApplied = entry.state === "Outcome unkn
   }
 }
 
-/** @type {(entry: Entry) => string[]} */
-const listUserNames = ({ request }) =>
-  /** @type {{operations?: {user?: string}[]}} */ (request?.body ?? {}).operations?.flatMap(
-    ({ user }) => user ?? [],
-  ) ?? [];
-
 /**
- * Removes Undo from `entry` if it has no inverse, and from the previous change to one of its users if it has replaced that.
+ * Removes Undo from `entry` if it has no inverse.
  * @param {Entry} entry
  */
 async function withdrawFailingUndos(entry) {
-  const [version, names] = [entry.version ?? 0, new Set(listUserNames(entry))];
+  const version = entry.version ?? 0;
   const query = { after: version - 1, before: version + 1, max_operation_count: 1, stale: true };
   const page = await getJson("/v1/changes", query).catch(() => undefined);
   entry.isPermanent ||= page?.records[0]?.undoable === false;
-  const previous = entries.find(
-    (other) => other !== entry && canUndo(other) && listUserNames(other).some((name) => names.has(name)),
-  );
-  if (previous)
-    await getJson(`/v1/changes/${previous.version}/undo`).catch(
-      (error) => (previous.isPermanent = error.code === "conflict"),
-    );
   renderEntries();
+}
+
+/** @type {(entry: Entry) => number} */
+const getCheckedVersion = (entry) => entry.checkedVersion ?? entry.version ?? 0;
+let isCheckingUndos = false;
+
+/** Removes Undo from each entry that a later change conflicts with. */
+async function withdrawConflictingUndos() {
+  if (isCheckingUndos) return;
+  const unchecked = entries.filter((entry) => canUndo(entry) && getCheckedVersion(entry) < store.version);
+  if (!unchecked.length) return;
+  isCheckingUndos = true;
+  for (const entry of unchecked) {
+    const startTime = performance.now();
+    entry.checkedVersion = store.version;
+    await getJson(`/v1/changes/${entry.version}/undo`).catch((error) => {
+      entry.isPermanent ||= error.code === "conflict";
+      renderEntries();
+    });
+    const delayMs = (performance.now() - startTime) * UNDO_CHECK_DELAY_FACTOR;
+    await new Promise((resolve) => setTimeout(resolve, Math.max(MIN_UNDO_CHECK_DELAY_MS, delayMs)));
+  }
+  isCheckingUndos = false;
+  withdrawConflictingUndos();
 }
 
 /**

@@ -22,11 +22,11 @@ export class RecordingPlayer {
 
   /**
    * Stops any other playback. Resolves when this one has ended.
-   * @param {string} channel
+   * @param {string[]} names The channel's names. A part that lacks the first is requested by the second.
    * @param {number} fromMs
    * @param {number} untilMs
    */
-  async playInterval(channel, fromMs, untilMs) {
+  async playInterval(names, fromMs, untilMs) {
     this.stopPlayback();
     this.#controller = new AbortController();
     const { signal } = this.#controller;
@@ -39,9 +39,13 @@ export class RecordingPlayer {
         const [from, until] = [startMs, Math.min(untilMs, startMs + PART_DURATION_MS)].map((time) =>
           new Date(time).toISOString(),
         );
-        const path = appendQuery("/v1/recording.wav", { channel, from, until, playback: true });
+        const requestPart = (/** @type {string | undefined} */ channel) =>
+          sendRequest(appendQuery("/v1/recording.wav", { channel, from, until, playback: true }), { signal });
+        const request = requestPart(names[0]).catch((error) =>
+          error.code === "not_found" && names[1] !== names[0] ? requestPart(names[1]) : Promise.reject(error),
+        );
         const isSkippable = hasPlayed || startMs + PART_DURATION_MS < untilMs;
-        const response = await sendRequest(path, { signal }).catch((error) => {
+        const response = await request.catch((error) => {
           if (!(isSkippable && error instanceof ApiError && EMPTY_PART_CODES.includes(error.code)))
             throw error;
         });

@@ -74,7 +74,8 @@ function createTimelinePanel(timeline, query, signal) {
   });
   signal.addEventListener("abort", () => player.stopPlayback());
   /** @type {(start: string, end: string) => Promise<void>} */
-  const playInterval = (start, end) => player.playInterval(query.channel, Date.parse(start), Date.parse(end));
+  const playInterval = (start, end) =>
+    player.playInterval([query.channel, channel], Date.parse(start), Date.parse(end));
   /** @type {(label: string, extension: string) => HTMLElement} */
   const createExportButton = (label, extension) =>
     createButton(label, async () => {

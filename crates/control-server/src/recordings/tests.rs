@@ -144,3 +144,17 @@ fn a_removed_relay_hides_no_later_link_outage() {
         ["The headset's link was down from 00:00:05 to 00:00:08."]
     );
 }
+
+#[test]
+fn a_user_who_was_added_after_the_last_change_of_the_channel_is_named() {
+    let mut state = NodeState::default();
+    apply_operations(&mut state, 1000, json!([{"op": "add_channel", "name": "Crane"}]));
+    apply_operations(&mut state, 3000, json!([{"op": "add_user", "name": "Mette"}]));
+    let user = state.snapshot.find_user("Mette").unwrap().id.0;
+    apply_operations(&mut state, 20_000, json!([{"op": "remove_user", "user": "Mette"}]));
+    let interval = 2000..10_000;
+    let history = RouteHistory::from_audit_log(&state, "Crane", &interval);
+    let (answers, utc_offset) = (Answers::default(), jiff::tz::Offset::UTC);
+    let incident = Incident { state: state.into(), history, answers, interval, utc_offset };
+    assert_eq!(incident.get_user_name(user, 2000), "Mette");
+}

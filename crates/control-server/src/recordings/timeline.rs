@@ -10,7 +10,7 @@ use quayvox_routing::{ChannelId, EntityKind, Role, Route, UserId, fold_name};
 
 use super::Answers;
 use super::narrator::{Narrator, collect_site_relays, get_route};
-use super::route_history::{Epoch, RelayEpoch, RouteHistory};
+use super::route_history::{Epoch, RelayEpoch, RouteHistory, find_dated_revision};
 use crate::analysis::audit_format::describe_record;
 use crate::analysis::to_timestamp;
 use crate::state::NodeState;
@@ -137,6 +137,14 @@ impl Incident {
         let snapshots =
             [time_ms, i64::MAX].map(|time_ms| &self.history.find_epoch(time_ms).snapshot);
         let found = snapshots.iter().find_map(|snapshot| snapshot.users.get(&UserId(user)));
+        // An epoch lacks the users who were added within it.
+        let find_added = |time_ms: i64| {
+            let revision = find_dated_revision(&self.state, time_ms)?;
+            let snapshot = self.state.snapshot_cache.rebuild_snapshot(&self.state, revision)?;
+            snapshot.users.get(&UserId(user)).cloned()
+        };
+        let end_ms = self.history.find_epoch(time_ms).interval.end;
+        let found = found.cloned().or_else(|| find_added(end_ms - 1));
         found.map_or_else(|| format!("user {user}"), |user| user.name.to_string())
     }
 

@@ -1,5 +1,6 @@
 """Pooled devices, badges, employee numbers, patches and the right to play recordings."""
 
+import pytest
 from console_page import PASSWORD
 from local_cluster import wait_until
 from playwright.sync_api import expect
@@ -48,6 +49,21 @@ def test_namesakes_are_told_apart_by_their_numbers(console, cluster, crew):
     console.expect_change("Mute")
     users = [cluster.run_ctl("user", "show", f"{name} ({number})") for number in numbers]
     assert [user["muted"] for user in users] == [False, True]
+
+
+@pytest.mark.parametrize("zeros", ["", "000"])
+def test_a_number_selects_only_its_owner_whatever_its_leading_zeros(console, cluster, crew, zeros):
+    number = f"47{crew.suffix}"
+    numbers = {f"Ida {crew.suffix}": f"00{number}", f"Ole {crew.suffix}": f"000{number}2"}
+    cluster.apply_operations(
+        *({"op": "add_user", "name": name, "number": value} for name, value in numbers.items())
+    )
+    expect(console.find_member("In no channel", f"Ole {crew.suffix}")).to_be_visible()
+    console.search_board(zeros + number)
+    console.page.keyboard.press("Enter")
+    console.page.keyboard.press("x")
+    console.expect_change("Mute")
+    assert [cluster.run_ctl("user", "show", name)["muted"] for name in numbers] == [True, False]
 
 
 def test_a_patch_is_added_and_left(console, cluster, crew):

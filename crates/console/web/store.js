@@ -76,6 +76,13 @@ function toSearchText(name) {
 /** @type {(entity: Entity, foldedText: string) => boolean} */
 export const hasExactName = ({ searchText }, foldedText) => searchText.split("\n").includes(foldedText);
 
+/** @type {(number: string) => string} */
+const foldNumber = (number) => foldCase(number).replace(/^0+/, "");
+
+/** @type {(user: User, text: string) => boolean} */
+export const hasNumber = ({ details: { number } }, text) =>
+  !!number && foldNumber(number) === foldNumber(text);
+
 const collator = new Intl.Collator(undefined, { numeric: true });
 
 /** @type {(left: Entity, right: Entity) => number} */

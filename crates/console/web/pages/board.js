@@ -7,7 +7,7 @@ import { getMembershipKey, Selection } from "../board/selection.js";
 import { StateFilter } from "../board/state_filter.js";
 import { createButton, createElement, createRow, moveFocus } from "../dom.js";
 import { LiveList } from "../live_list.js";
-import { foldCase, hasExactName, store, subscribeTo, unassigned } from "../store.js";
+import { foldCase, hasExactName, hasNumber, store, subscribeTo, unassigned } from "../store.js";
 
 /** @typedef {import("../board/card.js").Group} Group */
 
@@ -43,7 +43,7 @@ function matchChannel(channel, text = foldCase(search.value), siteId = siteFilte
   const hasSite = site === null || channel.site === site;
   /** @type {(user: import("../store.js").User) => boolean} */
   const includesUser = (user) =>
-    (hasText || user.searchText.includes(text)) &&
+    (hasText || user.searchText.includes(text) || hasNumber(user, text)) &&
     (hasSite || (store.presence.get(user.id)?.site ?? user.site) === site);
   return { isMatch: hasText && hasSite, includesUser };
 }
@@ -135,8 +135,9 @@ export function createBoardPage(signal) {
     const matches = findGroups(Infinity).flatMap(({ channel, users }) =>
       users.map((user) => ({ user, channel })),
     );
-    const exactMatches = matches.filter(({ user, channel }) =>
-      [user, channel].some((entity) => hasExactName(entity, text)),
+    const exactMatches = matches.filter(
+      ({ user, channel }) =>
+        hasNumber(user, text) || [user, channel].some((entity) => hasExactName(entity, text)),
     );
     selection.clearAll();
     selection.toggleAll(exactMatches.length ? exactMatches : matches);

@@ -1,6 +1,6 @@
 //! What a schedule stores, and how its names follow renames and removals until it runs.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use quayvox_control::{RosterScope, ScheduledChange};
 use quayvox_roster::{PlanOptions, Roster};
@@ -207,6 +207,12 @@ pub struct RunReport {
     /// The indexes of the held-back listen-only joins that add a member, in ascending order.
     #[serde(default)]
     pub new_listener_indexes: Vec<usize>,
+    /// The indexes of the held-back operations that later runs have superseded.
+    #[serde(default)]
+    pub superseded_indexes: BTreeSet<usize>,
+    /// The schedules whose held-back operations must apply before these, in the order of their runs.
+    #[serde(default)]
+    pub prerequisite_ids: Vec<String>,
 }
 
 impl RunReport {
@@ -244,28 +250,88 @@ pub fn encode_json(value: &impl Serialize) -> bytes::Bytes {
     serde_json::to_vec(value).expect("stored types serialize to JSON").into()
 }
 
-/// Returns the operations that `schedule` held back, and that still alter the routes.
+/// Returns the operations that `schedule` held back, and that still alter the routes once its
+/// prerequisites are confirmed.
 pub fn list_outstanding_operations(
     schedule: &ScheduledChange,
     state: &NodeState,
+) -> Vec<Operation> {
+    apply_held_back(schedule, state, &mut apply_prerequisites(schedule, state), |_| ())
+}
+
+/// Returns the schedule that must be confirmed before the outstanding operations of `schedule` apply.
+pub fn find_blocking_schedule<'a>(
+    schedule: &ScheduledChange,
+    state: &'a NodeState,
+) -> Option<&'a ScheduledChange> {
+    let earlier = iter_prerequisites(schedule, state)
+        .find(|earlier| !list_outstanding_operations(earlier, state).is_empty())?;
+    let applicable = apply_held_back(schedule, state, &mut state.snapshot.clone(), |_| ());
+    (applicable != list_outstanding_operations(schedule, state)).then_some(earlier)
+}
+
+fn iter_prerequisites<'a>(
+    schedule: &ScheduledChange,
+    state: &'a NodeState,
+) -> impl Iterator<Item = &'a ScheduledChange> {
+    let ids = has_held_back(schedule).then(|| RunReport::load(schedule).prerequisite_ids);
+    ids.into_iter().flatten().filter_map(|id| Some(&**state.schedules.records.get(&id)?))
+}
+
+pub fn has_held_back(schedule: &ScheduledChange) -> bool {
+    schedule.result.as_ref().is_some_and(|result| result.held_back.is_some())
+}
+
+/// Returns the routes that the confirmation of the prerequisites of `schedule` would give.
+pub fn apply_prerequisites(schedule: &ScheduledChange, state: &NodeState) -> Snapshot {
+    let mut snapshot = state.snapshot.clone();
+    for earlier in iter_prerequisites(schedule, state) {
+        apply_held_back(earlier, state, &mut snapshot, |_| ());
+    }
+    snapshot
+}
+
+/// A held-back operation that is not superseded, with the names of `before`.
+pub struct HeldBackStep<'a> {
+    pub index: usize,
+    pub operation: &'a Operation,
+    pub before: &'a Snapshot,
+    pub is_outstanding: bool,
+}
+
+/// Applies the held-back operations of `schedule` to `snapshot`, and returns those that alter it.
+pub fn apply_held_back(
+    schedule: &ScheduledChange,
+    state: &NodeState,
+    snapshot: &mut Snapshot,
+    mut visit_step: impl FnMut(HeldBackStep),
 ) -> Vec<Operation> {
     let operations = decode_held_back(schedule);
     if operations.is_empty() {
         return operations;
     }
-    let RunReport { mut held_back_ids, new_listener_indexes, .. } = RunReport::load(schedule);
+    let RunReport { mut held_back_ids, new_listener_indexes, superseded_indexes, .. } =
+        RunReport::load(schedule);
     held_back_ids.bind_later_names(state, &Reference::collect_from(&operations), false);
-    let mut translator = NameTranslator::new(held_back_ids, &state.snapshot);
-    let (mut snapshot, mut outstanding) = (state.snapshot.clone(), Vec::new());
+    let (initial, mut outstanding) = (snapshot.clone(), Vec::new());
+    let mut translator = NameTranslator::new(held_back_ids, &initial);
     for (index, mut operation) in operations.into_iter().enumerate() {
-        // A listen-only join that was to end a speak right must not bring back a user who has left.
-        if translator.translate_operation(&mut operation).is_ok()
-            && (new_listener_indexes.binary_search(&index).is_ok()
-                || !adds_listener(&snapshot, &operation))
-            && let Ok(applied) = snapshot.apply_change(&operation.clone().into())
+        if superseded_indexes.contains(&index)
+            || translator.translate_operation(&mut operation).is_err()
         {
-            snapshot = applied.snapshot;
-            outstanding.extend((applied.affected != Affected::default()).then_some(operation));
+            continue;
+        }
+        // A listen-only join that was to end a speak right must not bring back a user who has left.
+        let may_apply = new_listener_indexes.binary_search(&index).is_ok()
+            || !adds_listener(snapshot, &operation);
+        let applied = snapshot.apply_change(&operation.clone().into()).ok();
+        let applied =
+            applied.filter(|applied| may_apply && applied.affected != Affected::default());
+        let is_outstanding = applied.is_some();
+        visit_step(HeldBackStep { index, operation: &operation, before: snapshot, is_outstanding });
+        if let Some(applied) = applied {
+            *snapshot = applied.snapshot;
+            outstanding.push(operation);
         }
     }
     outstanding

@@ -1,6 +1,8 @@
 //! Runs scheduled changes on the leader. The replicated state accepts only the first run of each,
 //! so a leader's crash neither loses nor repeats one.
 
+mod earlier_runs;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use quayvox_control::{
 use quayvox_protocol::distribution::STATUS_TIMEOUT;
 use quayvox_routing::{Change, Role};
 
+use self::earlier_runs::{Assignments, find_prerequisites};
 use crate::Server;
 use crate::analysis::safety::SafetyRisks;
 use crate::scheduled_work::{RunReport, ScheduledWork, encode_json, get_roster_scope};
@@ -81,28 +84,39 @@ fn find_next_due<'a>(server: &Server, state: &'a NodeState) -> Option<&'a Arc<Sc
 fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<ScheduledRun> {
     let snapshot = &state.snapshot;
     let (work, mut skipped) = ScheduledWork::load(schedule, state)?;
-    let mut roster_scope = None;
-    let (operations, conflict_rule) = match work {
-        ScheduledWork::Operations(operations) => (operations, ConflictRule::SameMembership),
+    let (mut roster_scope, mut prerequisites) = (None, None);
+    let (assignments, operations, conflict_rule) = match work {
+        ScheduledWork::Operations(operations) => {
+            prerequisites = find_prerequisites(state, &operations);
+            let assignments = Assignments::from_batch(snapshot, &operations);
+            (assignments, operations, ConflictRule::SameMembership)
+        }
         ScheduledWork::Roster(roster, options) => {
-            roster_scope = Some(get_roster_scope(&roster));
+            let scope = *roster_scope.insert(get_roster_scope(&roster));
             let limit = SiteLimit { actor: &schedule.actor, sites: &schedule.sites };
             let (plan, omitted_rows) = roster.plan_valid_rows(snapshot, options, |operation| {
                 limit.check_operation(snapshot, operation).map_err(|error| error.message)
             });
             skipped.extend(omitted_rows);
+            let assignments =
+                Assignments::Roster(plan.listed_users.iter().copied().collect(), scope);
             // A move that commits while the run is in flight counts as made just after it.
-            (plan.into_operations()?, ConflictRule::SkipSuperseded)
+            (assignments, plan.into_operations()?, ConflictRule::SkipSuperseded)
         }
     };
     if skipped.len() > MAX_SKIPPED_LINE_COUNT {
         let omitted_count = skipped.drain(MAX_SKIPPED_LINE_COUNT..).count();
         skipped.push(format!("and {omitted_count} more"));
     }
-    let (operations, held_back) =
-        SafetyRisks::from_operations(state, &operations).split_operations(operations);
-    let change = Change { operations };
     let mut report = RunReport { skipped, ..RunReport::default() };
+    let (operations, held_back) = match prerequisites {
+        Some((ids, after)) => {
+            report.prerequisite_ids = ids;
+            SafetyRisks::from_snapshot(state, &after).split_in_order(operations)
+        }
+        None => SafetyRisks::from_operations(state, &operations).split_operations(operations),
+    };
+    let change = Change { operations };
     let mut run = ScheduledRun { id: schedule.id.clone(), ..ScheduledRun::default() };
     // An invalid change was not checked for risks, so it must not apply if it becomes valid.
     let after = match snapshot.apply_change(&change) {
@@ -119,6 +133,8 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
         report.record_held_back(&held_back, snapshot, after);
         run.held_back = Some(Change { operations: held_back }.encode().into());
     }
+    run.superseded_reports =
+        assignments.build_superseded_reports(state, schedule, &report.prerequisite_ids);
     run.change = (!change.operations.is_empty()).then(|| ChangeCommand {
         base_version: Some(snapshot.revision.version.0),
         conflict_rule: conflict_rule.into(),

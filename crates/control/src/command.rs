@@ -1,5 +1,7 @@
 //! Requests and their outcomes. A request is stored in the Raft log as it is.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use prost::{Enumeration, Message, Oneof};
 use quayvox_protocol::access::WireRevision;
@@ -313,6 +315,9 @@ pub struct ScheduledRun {
     /// Becomes [`crate::ScheduleResult::report`].
     #[prost(bytes = "bytes", tag = 5)]
     pub report: Bytes,
+    /// By id, the new reports of the schedules with held-back operations that this run supersedes.
+    #[prost(btree_map = "string, bytes", tag = 6)]
+    pub superseded_reports: BTreeMap<String, Vec<u8>>,
 }
 
 /// Replaces users, channels, access and the audit log with a backup's, in a new lineage. The

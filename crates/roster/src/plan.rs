@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, HashMap};
 use quayvox_routing::operation::{AddChannel, AddUser, UpdateUser};
 use quayvox_routing::{
     ApplyChangeError, EntityKind, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, NameResolver,
-    Operation, Snapshot, User, UserKind, fold_name, fold_number, normalize_name, qualify_name,
+    Operation, Snapshot, User, UserId, UserKind, fold_name, fold_number, normalize_name,
+    qualify_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,8 @@ pub struct PlanOptions {
 
 pub struct Plan {
     pub preview: RosterPreview,
+    /// The existing users that have a valid row, including one that changes nothing.
+    pub listed_users: Vec<UserId>,
     pub(crate) operations: Vec<Operation>,
     /// The first issue of each row.
     invalid_rows: BTreeMap<usize, String>,
@@ -103,12 +106,16 @@ impl Roster {
                 ..RosterPreview::default()
             },
         };
+        let mut listed_users = Vec::new();
         for (entry, identity) in &identities {
             let Some(change) = planner.resolve_entry(entry, identity) else { continue };
             let operations = derive_operations(&change, identity, snapshot);
             if let Err(message) = operations.iter().try_for_each(&mut check_operation) {
                 planner.report_issue::<()>(entry.row, message, None);
                 continue;
+            }
+            if let Identity::Existing(user) = identity {
+                listed_users.push(user.id);
             }
             let is_listed = !operations.is_empty() || change.mismatched_name.is_some();
             planner.preview.changes.extend(is_listed.then_some(change));
@@ -125,7 +132,7 @@ impl Roster {
             }
         }
         let Planner { preview, operations, invalid_rows, .. } = planner;
-        Plan { preview, operations, invalid_rows }
+        Plan { preview, listed_users, operations, invalid_rows }
     }
 
     /// Like [`Self::plan_change`], but omits the rows with an issue, and returns one line for each.

@@ -30,10 +30,9 @@ pub fn collect_route_losses(
         .filter(|id| is_safety_critical(before, id) && !is_safety_critical(after, id));
     let mut losses: BTreeSet<_> = unsupervised.map(|id| (*id, Loss::Supervision)).collect();
     for user in affected.users.iter().filter_map(|id| before.users.get(id)) {
-        for channel in before
-            .iter_user_channels(user)
-            .filter(|channel| is_safety_critical(initial, &channel.id))
-        {
+        for channel in before.iter_user_channels(user).filter(|channel| {
+            is_safety_critical(initial, &channel.id) && !user.is_monitoring(channel)
+        }) {
             let id = channel.id;
             let can_speak = |snapshot: &Snapshot| {
                 snapshot.get_speak_right(user.id, id).is_some_and(|right| !right.muted)

@@ -126,7 +126,9 @@ impl NameIds {
         references: &[Reference],
         creates_unbound: bool,
     ) {
-        let Some(revision) = self.revision else { return };
+        let Some(revision) = self.revision else {
+            return self.rebind_removed_channels(&state.snapshot, references);
+        };
         let references = references.iter().map(|item| (item.build_replacement_key(), *item));
         let mut bindings =
             Vec::from_iter(BTreeMap::from_iter(references).into_iter().map(|(key, reference)| {
@@ -153,6 +155,21 @@ impl NameIds {
         }
         for binding in bindings.iter().filter(|binding| binding.get_id().is_some()) {
             self.set_id(binding.reference, binding.get_id());
+        }
+    }
+
+    /// The rule of release 0.2.0, which stored no revision to follow changes from: a new channel
+    /// replaces a removed one of its name. A channel with a lower id than a bound one is not new.
+    fn rebind_removed_channels(&mut self, snapshot: &Snapshot, references: &[Reference]) {
+        let max_id = self.channels.values().copied().max();
+        for reference in references.iter().filter(|item| item.kind == EntityKind::Channel) {
+            if let Some(id) = self.get_id(*reference)
+                && !snapshot.channels.contains_key(&ChannelId(id))
+                && let new_id = find_entity_id(snapshot, reference.kind, reference.name)
+                && new_id > max_id
+            {
+                self.set_id(*reference, new_id);
+            }
         }
     }
 }

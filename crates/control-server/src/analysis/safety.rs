@@ -86,6 +86,11 @@ impl<'a> SafetyRisks<'a> {
         if self.losses.is_empty() {
             return (operations, Vec::new());
         }
+        self.split_in_order(operations)
+    }
+
+    /// Like [`Self::split_operations`], but holds back an invalid operation even if there is no loss.
+    pub fn split_in_order(&self, operations: Vec<Operation>) -> (Vec<Operation>, Vec<Operation>) {
         let is_risk = |&(channel, loss): &(ChannelId, Loss)| {
             let is_listed = |loss| self.losses.contains(&(channel, loss));
             match loss {
@@ -164,9 +169,11 @@ fn iter_possible_headsets(
     reported.chain(unreported)
 }
 
-/// A channel is in use while two members are online, even in silence, or one talks on it.
+/// A channel is in use while two members are online, even in silence, or one talks on it. A browser
+/// that only listens does not count.
 fn is_in_use(state: &NodeState, unreachable_sites: &BTreeSet<SiteId>, channel: &Channel) -> bool {
-    let iter_members = || channel.listeners.iter().copied();
+    let is_crew = |user: &UserId| !state.snapshot.users[user].is_monitoring(channel);
+    let iter_members = || channel.listeners.iter().copied().filter(is_crew);
     let is_online = |user: &UserId| {
         iter_possible_headsets(state, unreachable_sites, &state.snapshot.users[user], channel)
             .next()

@@ -13,7 +13,9 @@ use tokio::task::block_in_place;
 use super::changes::{resolve_operations, submit_change};
 use super::prelude::*;
 use super::to_timestamp;
-use crate::scheduled_work::{RunReport, ScheduledWork, list_outstanding_operations};
+use crate::scheduled_work::{
+    RunReport, ScheduledWork, find_blocking_schedule, list_outstanding_operations,
+};
 
 const MAX_DESCRIPTION_LENGTH: usize = 1024;
 
@@ -184,6 +186,17 @@ async fn confirm_schedule(
     let (state, mut operations) = (caller.read_state().await?, Vec::new());
     if !state.has_key(&caller.actor, &key) {
         let schedule = require_schedule(&state, &id)?;
+        if let Some(earlier) = block_in_place(|| find_blocking_schedule(schedule, &state)) {
+            let message = format!(
+                "scheduled change {:?} depends on held-back moves of {:?} ({}); confirm those first",
+                schedule.description, earlier.description, earlier.id
+            );
+            return Err(HttpError(ApiError {
+                code: ErrorCode::Conflict,
+                message,
+                committed: false,
+            }));
+        }
         operations = block_in_place(|| list_outstanding_operations(schedule, &state));
         if operations.is_empty() {
             let message =

@@ -4,7 +4,7 @@ use quayvox_routing::operation::*;
 use quayvox_routing::{Lineage, Revision, Snapshot};
 
 use super::*;
-use crate::scheduled_work::list_outstanding_operations;
+use crate::scheduled_work::{find_blocking_schedule, list_outstanding_operations};
 
 fn add_person(name: &str, number: &str) -> Operation {
     AddUser { name: name.into(), number: Some(number.into()), ..Default::default() }.into()
@@ -411,4 +411,161 @@ fn run_is_prepared_again_if_it_would_silence_a_user_who_has_just_joined_a_lift()
     state.attempt_run("night", &[join_channel("Cy", "Lift")]).unwrap_err();
     state.complete_run("night");
     assert!(!state.snapshot.find_user("Cy").unwrap().muted);
+}
+
+#[test]
+fn schedule_of_the_previous_release_follows_a_channel_that_was_added_again() {
+    for (replacement, expected_members) in [
+        (None, "Cy (3)"),
+        (Some(Operation::add_channel("Gate")), "Cy (3)"),
+        (Some(rename_channel("Lift", "Gate")), "Anna (1), Bo (2)"),
+    ] {
+        let mut state = create_state();
+        let payload = r#"{"operations":[{"op":"join","user":"Cy","channel":"Gate"}]}"#.into();
+        let name_ids = r#"{"users":{"cy":3},"channels":{"gate":3}}"#.into();
+        let id = "night".into();
+        let schedule = ScheduledChange { id, payload, name_ids, ..Default::default() };
+        state.apply_command(Command::Schedule(schedule)).unwrap();
+        state.apply_operations(&[remove_channel("Gate")]);
+        match replacement {
+            Some(operation) => state.apply_operations(&[operation]),
+            None => state.undo_last_change(),
+        }
+        state.complete_run("night");
+        assert_eq!(state.describe_members("Gate"), expected_members);
+    }
+}
+
+#[test]
+fn browser_counts_as_crew_only_with_a_speak_right() {
+    for listen_only in [true, false] {
+        let mut state = create_state();
+        state.apply_operations(&[PutBrowserUser { name: "Di".into(), sites: Vec::new() }.into()]);
+        let enrolment = Change::from_iter([AddHeadset { user: "Di".into(), headset: 1 }]);
+        state.replicated.snapshot = state.snapshot.apply_change(&enrolment).unwrap().snapshot;
+        state.apply_operations(&[Operation::join_channel("Di", "Lift", listen_only)]);
+        let has_risk = |state: &NodeState, user| {
+            let operations = [Operation::leave_channel(user, "Lift")];
+            SafetyRisks::from_operations(state, &operations).describe_risks().is_some()
+        };
+        assert!(has_risk(&state, "Anna"));
+        assert_eq!(has_risk(&state, "Di"), !listen_only);
+        state.apply_operations(&[Operation::leave_channel("Bo", "Lift")]);
+        assert_eq!(has_risk(&state, "Anna"), !listen_only);
+    }
+}
+
+#[test]
+fn later_roster_supersedes_the_held_back_moves_of_its_users() {
+    for (row, expected_members, expected_skipped_count) in [
+        ("Anna;1;Yard", ["", "Bo (2)", "Anna (1), Cy (3)"], 1),
+        ("Anna;1;Lift", ["Anna (1)", "Bo (2)", "Cy (3)"], 1),
+        ("Anna;1;Yard;;Unknown site", ["", "Anna (1), Bo (2)", "Cy (3)"], 0),
+    ] {
+        let mut state = create_state();
+        state.schedule_roster("first", "Anna;1;Gate\nBo;2;Gate");
+        state.schedule_roster("second", row);
+        state.complete_run("first");
+        state.complete_run("second");
+        state.confirm_run("first");
+        state.confirm_run("second");
+        state.apply_command(Command::DismissScheduled("second".into())).unwrap();
+        state.confirm_run("first");
+        let members = ["Lift", "Gate", "Yard"].map(|name| state.describe_members(name));
+        assert_eq!(members, expected_members, "{row}");
+        let skipped = RunReport::load(&state.schedules.records["first"]).skipped;
+        assert_eq!(skipped.len(), expected_skipped_count, "{row}");
+    }
+}
+
+#[test]
+fn roster_of_listen_channels_keeps_a_held_back_move_of_a_speaker() {
+    let mut state = create_state();
+    state.schedule_roster("first", "Anna;1;Gate");
+    let roster = Roster::parse(b"Name;Listen\nAnna;Yard", None).unwrap();
+    state.schedule_work("second", ScheduledWork::Roster(roster, PlanOptions::default()));
+    state.complete_run("first");
+    state.complete_run("second");
+    state.confirm_run("first");
+    assert_eq!(state.describe_members("Gate"), "Anna (1)");
+}
+
+#[test]
+fn roster_that_returns_a_user_does_not_reactivate_a_held_back_move() {
+    let mut state = create_state();
+    state.schedule_roster("first", "Anna;1;Gate");
+    state.schedule_roster("second", "Anna;1;Lift");
+    state.complete_run("first");
+    state.apply_operations(&[Operation::move_user("Anna", "Lift", "Gate")]);
+    state.complete_run("second");
+    let first = &state.schedules.records["first"];
+    assert_eq!(list_outstanding_operations(first, &state), []);
+    assert!(RunReport::load(first).skipped.is_empty());
+}
+
+#[test]
+fn later_move_supersedes_a_held_back_move_from_the_same_channel() {
+    let mut state = create_state();
+    for (id, channel) in [("first", "Yard"), ("second", "Gate")] {
+        state.schedule_batch(id, &[Operation::move_user("Anna", "Lift", channel)]);
+        state.complete_run(id);
+    }
+    state.confirm_run("first");
+    state.confirm_run("second");
+    assert_eq!(state.describe_members("Gate"), "Anna (1)");
+}
+
+#[test]
+fn run_is_prepared_again_after_the_confirmation_of_a_move_that_it_supersedes() {
+    let mut state = create_state();
+    state.schedule_roster("first", "Anna;1;Yard");
+    state.schedule_roster("second", "Anna;1;Gate");
+    state.complete_run("first");
+    let run = prepare_run(&state, &state.schedules.records["second"]).unwrap();
+    let mut confirmation = ChangeCommand::new(&Operation::move_user("Anna", "Lift", "Yard").into());
+    confirmation.confirmed_schedule = Some("first".into());
+    state.apply_command(confirmation).unwrap();
+    state.apply_command(Command::RunScheduled(run)).unwrap_err();
+    state.complete_run("second");
+    assert_eq!(state.describe_members("Gate"), "Anna (1)");
+}
+
+#[test]
+fn batch_holds_back_only_what_depends_on_an_earlier_held_back_move() {
+    let mut state = create_state();
+    let batches = [
+        ("unrelated", vec![Operation::mute_user("Bo")]),
+        ("first", vec![Operation::move_user("Anna", "Lift", "Yard")]),
+        ("second", ["Anna", "Cy"].map(|user| Operation::move_user(user, "Yard", "Gate")).into()),
+        ("third", vec![Operation::move_user("Anna", "Gate", "Lift")]),
+    ];
+    for (id, batch) in &batches {
+        state.schedule_batch(id, batch);
+        state.complete_run(id);
+        assert_eq!(list_outstanding_operations(&state.schedules.records[*id], &state), batch[..1]);
+    }
+    assert_eq!(state.describe_members("Gate"), "Cy (3)");
+    let find_blocking_id = |state: &NodeState, id: &str| {
+        Some(find_blocking_schedule(&state.schedules.records[id], state)?.id.clone())
+    };
+    assert_eq!(find_blocking_id(&state, "second").as_deref(), Some("first"));
+    state.confirm_run("first");
+    assert_eq!(find_blocking_id(&state, "second"), None);
+    assert_eq!(find_blocking_id(&state, "third").as_deref(), Some("second"));
+    state.confirm_run("second");
+    assert_eq!(state.describe_members("Gate"), "Anna (1), Cy (3)");
+    state.confirm_run("third");
+    assert_eq!(state.describe_members("Lift"), "Anna (1), Bo (2)");
+}
+
+#[test]
+fn batch_fails_whole_if_no_held_back_move_makes_it_valid() {
+    let mut state = create_state();
+    state.schedule_batch("first", &[Operation::move_user("Anna", "Lift", "Yard")]);
+    let batch = ["Anna", "Bo", "Cy"].map(|user| Operation::move_user(user, "Yard", "Gate"));
+    state.schedule_batch("second", &batch);
+    state.complete_run("first");
+    state.attempt_run("second", &[]).unwrap();
+    assert!(state.schedules.records["second"].result.as_ref().unwrap().error.is_some());
+    assert_eq!(state.describe_members("Gate"), "");
 }

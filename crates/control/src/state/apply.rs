@@ -314,11 +314,14 @@ impl State {
     }
 
     fn run_schedule(&mut self, request: &Request, run: &ScheduledRun) -> EditResult {
-        let ScheduledRun { id, change, held_back, error, report } = run.clone();
+        let ScheduledRun { id, change, held_back, error, report, superseded_reports } = run.clone();
         let schedule =
             self.schedules.find_pending(&id).filter(|schedule| !schedule.has_lost_rights);
         let schedule =
             schedule.cloned().ok_or_else(|| reject_as_missing("pending scheduled change", &id))?;
+        if request.has_version_3_rules() {
+            superseded_reports.keys().try_for_each(|id| self.schedules.check_held_back(id))?;
+        }
         let mut result =
             ScheduleResult { time_ms: request.time_ms, version: None, held_back, error, report };
         // The change's delta lists the schedules that remain pending.
@@ -334,6 +337,11 @@ impl State {
                 Err(rejection) => {
                     (result.error, result.held_back) = (Some(rejection.message), None)
                 }
+            }
+        }
+        if request.has_version_3_rules() && result.error.is_none() {
+            for (id, report) in superseded_reports {
+                self.schedules.replace_report(&id, report.into());
             }
         }
         if result.version.is_none() {

@@ -184,9 +184,28 @@ impl Schedules {
         }
     }
 
+    /// Fails if `id` was confirmed or dismissed.
+    pub(super) fn check_held_back(&self, id: &str) -> Result<(), Rejection> {
+        let result = self.records.get(id).and_then(|schedule| schedule.result.as_ref());
+        if result.is_none_or(|result| result.held_back.is_none()) {
+            let message = format!("scheduled change {id} no longer holds back operations");
+            return Err(RejectionKind::Conflict.with_message(message));
+        }
+        Ok(())
+    }
+
+    fn find_result_mut(&mut self, id: &str) -> Option<&mut ScheduleResult> {
+        Arc::make_mut(self.records.get_mut(id)?).result.as_mut()
+    }
+
+    pub(super) fn replace_report(&mut self, id: &str, report: Bytes) {
+        if let Some(result) = self.find_result_mut(id) {
+            result.report = report;
+        }
+    }
+
     pub(super) fn clear_held_back(&mut self, id: &str) {
-        let schedule = self.records.get_mut(id).map(Arc::make_mut);
-        if let Some(result) = schedule.and_then(|schedule| schedule.result.as_mut()) {
+        if let Some(result) = self.find_result_mut(id) {
             result.held_back = None;
         }
     }

@@ -1,0 +1,132 @@
+//! Which held-back operations of earlier runs a run depends on, and which it supersedes.
+
+use std::collections::{BTreeMap, HashSet};
+
+use quayvox_control::{RosterScope, ScheduledChange, SiteLimit};
+use quayvox_routing::operation::{Join, Leave, Move};
+use quayvox_routing::{ChannelId, Operation, Snapshot, UserId, describe_operation};
+
+use super::MAX_SKIPPED_LINE_COUNT;
+use crate::scheduled_work::{
+    RunReport, apply_held_back, apply_prerequisites, encode_json, has_held_back,
+};
+use crate::state::NodeState;
+
+/// Returns the schedules with held-back operations, in the order of their runs.
+fn list_unconfirmed_runs(state: &NodeState) -> Vec<&ScheduledChange> {
+    let schedules = state.schedules.records.values().map(AsRef::as_ref);
+    let mut runs = Vec::from_iter(schedules.filter(|schedule| has_held_back(schedule)));
+    runs.sort_by_key(|run| (run.result.as_ref().map(|result| result.time_ms), run.get_sort_key()));
+    runs
+}
+
+/// If `batch` is valid only after held-back operations, returns the ids of their schedules, and
+/// the routes after both.
+pub fn find_prerequisites(
+    state: &NodeState,
+    batch: &[Operation],
+) -> Option<(Vec<String>, Snapshot)> {
+    let apply_after = |prerequisites: &[(&String, Vec<Operation>)]| {
+        let earlier = prerequisites.iter().flat_map(|(_, operations)| operations);
+        Some(state.snapshot.apply_change(&earlier.chain(batch).cloned().collect()).ok()?.snapshot)
+    };
+    let runs = list_unconfirmed_runs(state);
+    if runs.is_empty() || batch.is_empty() || apply_after(&[]).is_some() {
+        return None;
+    }
+    let mut snapshot = state.snapshot.clone();
+    let mut prerequisites = Vec::from_iter(
+        runs.iter().map(|run| (&run.id, apply_held_back(run, state, &mut snapshot, |_| ()))),
+    );
+    prerequisites.retain(|(_, operations)| !operations.is_empty());
+    let mut after = apply_after(&prerequisites)?;
+    for index in (0..prerequisites.len()).rev() {
+        let removed = prerequisites.remove(index);
+        match apply_after(&prerequisites) {
+            Some(snapshot) => after = snapshot,
+            None => prerequisites.insert(index, removed),
+        }
+    }
+    Some((prerequisites.into_iter().map(|(id, _)| id.clone()).collect(), after))
+}
+
+/// The memberships that a run sets, at once or at its confirmation.
+pub enum Assignments {
+    Roster(HashSet<UserId>, RosterScope),
+    /// The user and the source channel of each move.
+    Moves(HashSet<(UserId, ChannelId)>),
+}
+
+impl Assignments {
+    pub fn from_batch(snapshot: &Snapshot, batch: &[Operation]) -> Self {
+        let moves = batch.iter().filter(|operation| matches!(operation, Operation::Move(_)));
+        Self::Moves(moves.filter_map(|operation| find_membership(snapshot, operation)).collect())
+    }
+
+    fn supersedes_operation(&self, snapshot: &Snapshot, operation: &Operation) -> bool {
+        let Some((user, channel)) = find_membership(snapshot, operation) else { return false };
+        match self {
+            Self::Moves(sources) => {
+                !matches!(operation, Operation::Join(_)) && sources.contains(&(user, channel))
+            }
+            Self::Roster(users, scope) => {
+                let is_listening = snapshot.get_speak_right(user, channel).is_none()
+                    && match operation {
+                        Operation::Join(join) => join.listen_only,
+                        _ => snapshot.users[&user].channels.contains(&channel),
+                    };
+                users.contains(&user)
+                    && if is_listening {
+                        scope.sets_listen_channels
+                    } else {
+                        scope.sets_talk_channels
+                    }
+            }
+        }
+    }
+
+    /// Returns `ScheduledRun::superseded_reports` for the run of `schedule`.
+    pub fn build_superseded_reports(
+        &self,
+        state: &NodeState,
+        schedule: &ScheduledChange,
+        prerequisite_ids: &[String],
+    ) -> BTreeMap<String, Vec<u8>> {
+        let limit = SiteLimit { actor: &schedule.actor, sites: &schedule.sites };
+        let runs = list_unconfirmed_runs(state).into_iter();
+        let mut reports = BTreeMap::new();
+        for run in runs.filter(|run| !prerequisite_ids.contains(&run.id)) {
+            let (mut report, mut is_changed) = (RunReport::load(run), false);
+            apply_held_back(run, state, &mut apply_prerequisites(run, state), |step| {
+                if !self.supersedes_operation(step.before, step.operation)
+                    || limit.check_operation(step.before, step.operation).is_err()
+                {
+                    return;
+                }
+                // One that is not outstanding would be again if its user returned to the channel.
+                is_changed |= report.superseded_indexes.insert(step.index);
+                if step.is_outstanding && report.skipped.len() < MAX_SKIPPED_LINE_COUNT {
+                    report.skipped.push(format!(
+                        "{}: superseded by scheduled change {}",
+                        describe_operation(step.operation),
+                        schedule.id
+                    ));
+                }
+            });
+            reports.extend(is_changed.then(|| (run.id.clone(), encode_json(&report).into())));
+        }
+        reports
+    }
+}
+
+/// Returns the membership that a join sets, or that a leave or a move ends.
+fn find_membership(snapshot: &Snapshot, operation: &Operation) -> Option<(UserId, ChannelId)> {
+    match operation {
+        Operation::Join(Join { user, channel, .. })
+        | Operation::Leave(Leave { user, channel })
+        | Operation::Move(Move { user, from: channel, .. }) => {
+            Some((snapshot.find_user(user)?.id, snapshot.find_channel(channel)?.id))
+        }
+        _ => None,
+    }
+}

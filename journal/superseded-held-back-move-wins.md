@@ -1,0 +1,17 @@
+# A superseded held-back move won over the later one
+
+- **Found by:** an independent test of the operator's tools.
+- **Symptom:** Two scheduled rosters moved Anna out of a lift in use, to Gang 1 and then to Gang 2. Both moves were held
+  back. Confirming them in order left her in Gang 1, and the second move left the list.
+- **Cause:** Each run ignored the operations that earlier runs held back, so both moves started from the lift.
+- **Fix:** A run marks the held-back operations that it supersedes in the earlier schedules' reports, in its own log
+  entry, and they are listed as skipped. A roster supersedes those of each user with a valid row, even one that changes
+  nothing; a batch's move supersedes a departure from the same channel. If the earlier schedule is confirmed while the
+  run is in flight, the run is prepared again.
+- **Rejected:** With the marks in the later schedule's report, its dismissal would bring the old move back. Listing every
+  operation that no longer applies as skipped would raise a problem after each move made by hand.
+- **Cost and limits:** One optional field in the log entry and one in the report. A control node of 0.2.0 ignores them, and
+  still offers the old move. A roster that is not scheduled supersedes nothing, nor does a schedule whose author may not make
+  the earlier move. A confirmation that is in flight when the run commits still applies.
+- **Tests:** `later_roster_supersedes_the_held_back_moves_of_its_users` and the four tests after it in
+  `crates/control-server/src/scheduler/tests.rs`.

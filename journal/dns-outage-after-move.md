@@ -9,7 +9,7 @@ addresses.
 `DNS`, if its own lookup has that address and not the listed one.
 
 **Rejected.** Taking the source of the node's connections: with NAT and split DNS, that replaces a public address with a private
-one. For that reason a node with `listen` reports nothing, and still needs `node update`.
+one. A node with `listen` needs [a further check](dns-outage-after-move-with-listen.md).
 
 **Cost.** A move takes a version. `cluster.json` needs `ctl node refresh`.
 

@@ -103,7 +103,8 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     let control = Control::new(control_config, disk_state, rand::random(), clock.now())
         .with_context(|| format!("cannot use data_dir {}", config.data_dir.display()))?;
     let (listed, mut api_address) = control.get_addresses().unwrap_or((node.address, api_address));
-    let address = config.find_node_address(&Node { address: listed, ..node.clone() });
+    let listed_node = Node { address: listed, ..node.clone() };
+    let address = config.find_node_address(&listed_node);
     let mut api_host = api_address.ip();
     if api_host == listed.ip() {
         // Behind NAT, clients do not use the address of `listen`.
@@ -115,8 +116,8 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         }
         api_address.set_ip(moved.unwrap_or(address).ip());
     }
-    let socket =
-        enable_reply_addresses(bind_server_socket(config.resolve_listen_address(address))?)?;
+    let bound_address = config.resolve_listen_address(address);
+    let socket = enable_reply_addresses(bind_server_socket(bound_address)?)?;
     let (recorders, recorder_thread) =
         recordings::RecorderClient::bind(socket.local_addr()?.ip(), config.credentials.clone())?;
     let transport = QuicTransport::new(&credentials.tls, clock.now())?;
@@ -127,8 +128,8 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         Some(authorities.clone()),
         Some(&quayvox_node::HttpsControlApi),
     )?;
-    if config.listen.is_none() {
-        renewal.report_address(address);
+    if config.record_bound_address(&listed_node, bound_address) {
+        renewal.report_address(bound_address);
     }
     let mut state = state::NodeState { seed_topology: credentials.topology, ..Default::default() };
     state.soft.quality = QualityStore::new(&config.data_dir).load_history();

@@ -9,6 +9,8 @@ use crate::files::{FileError, get_parent_directory, parse_file, write_private_fi
 use crate::logging::LogConfig;
 
 const LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+/// In `data_dir`: the addresses that peers reach with no NAT, one on each line.
+const DIRECT_ADDRESSES_FILE_NAME: &str = "direct-addresses";
 
 /// The node's id, role, site and peers come from its credentials file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -149,6 +151,26 @@ impl NodeConfig {
         }
     }
 
+    /// Returns whether `bound` may replace the listed address of `node` after a move by DNS. With
+    /// `listen`, the node must once have bound the listed one, which may otherwise be a NAT's.
+    pub fn record_bound_address(&self, node: &quayvox_routing::Node, bound: SocketAddr) -> bool {
+        let path = self.data_dir.join(DIRECT_ADDRESSES_FILE_NAME);
+        let stored = std::fs::read_to_string(&path).unwrap_or_default();
+        let is_direct = self.listen.is_none()
+            || bound == node.address
+            || !bound.ip().is_unspecified()
+                && stored.lines().any(|line| line.parse() == Ok(node.address));
+        let text = format!("{}\n{bound}\n", node.address);
+        if is_direct
+            && node.host.is_some()
+            && text != stored
+            && let Err(error) = write_private_file(&path, text.as_bytes())
+        {
+            tracing::warn!(%error, "cannot store the bound address");
+        }
+        is_direct
+    }
+
     pub fn new(credentials: PathBuf, data_dir: PathBuf, runtime_dir: PathBuf) -> Self {
         Self { credentials, data_dir, runtime_dir, ..Self::default() }
     }
@@ -183,4 +205,30 @@ impl NodeConfig {
         })?;
         write_private_file(path, text.as_bytes())
     }
+}
+
+#[test]
+fn only_a_node_that_bound_its_listed_address_reports_a_move() {
+    use quayvox_routing::{Node, NodeId, Role, SiteId};
+    let [first, second, third] = [1, 2, 3].map(|host| SocketAddr::from(([192, 0, 2, host], 7400)));
+    let directory = tempfile::tempdir().unwrap();
+    let record_address = |address, bound| {
+        let (listen, data_dir) = (Some(bound), directory.path().into());
+        let node = Node {
+            id: NodeId(1),
+            name: "relay".into(),
+            role: Role::Relay,
+            site: SiteId(1),
+            address,
+            api_address: None,
+            draining: false,
+            host: Some("relay.example".into()),
+        };
+        NodeConfig { listen, data_dir, ..NodeConfig::default() }.record_bound_address(&node, bound)
+    };
+    assert!(!record_address(first, second));
+    assert!(record_address(first, first));
+    assert!(record_address(first, second));
+    assert!(record_address(second, third));
+    assert!(!record_address(first, third));
 }

@@ -95,6 +95,7 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
         is_disk_current = disk_state.is_current,
         "relay started"
     );
+    let node = credentials.topology.nodes.get(&settings.relay.node).cloned();
     let coordinator = Coordinator::new(settings.relay, disk_state, rand::random(), clock.now());
     let topology = credentials.topology.clone();
     let renewal = Renewal::spawn(
@@ -103,7 +104,7 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
         Some(settings.keyring),
         Some(&quayvox_node::HttpsControlApi),
     )?;
-    if config.listen.is_none() {
+    if node.is_some_and(|node| config.record_bound_address(&node, settings.listen)) {
         renewal.report_address(settings.listen);
     }
     CoordinatorThread {

@@ -130,6 +130,7 @@ impl Coordinator {
     pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
         self.recorders.set_wall_clock(now, time_ms);
         self.alerts.set_wall_clock(now, time_ms);
+        self.reports.wall_clock_ms = Some(time_ms);
     }
 
     pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) {

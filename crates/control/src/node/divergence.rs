@@ -18,6 +18,8 @@ use crate::{Command, State, summarize_loss};
 
 /// Requests wait this long for the signed routes of a relay that reports a newer revision.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for several relays, which one fault does not explain. It allows for a slow line.
+const CORROBORATED_PROOF_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Reports are unsigned, so in one term each relay causes at most one wait and one new lineage.
 #[derive(Default)]
@@ -37,7 +39,9 @@ impl DivergenceDetector {
     pub fn check_version_reuse(&mut self, now: LocalTime, store: &Store, relays: &Relays) -> bool {
         let times = iter_newer_relays(now, store, relays)
             .map(|relay| *self.ahead_since.entry(relay).or_insert(now));
-        times.max().is_some_and(|since| now - since < PROOF_TIMEOUT) || self.barrier.is_some()
+        let times = Vec::from_iter(times);
+        let timeout = if times.len() > 1 { CORROBORATED_PROOF_TIMEOUT } else { PROOF_TIMEOUT };
+        times.iter().any(|since| now - *since < timeout) || self.barrier.is_some()
     }
 
     pub fn handle_tick(

@@ -515,3 +515,19 @@ fn relay_that_only_claims_a_newer_revision_stops_no_change() {
         assert!((cluster.now - start).as_millis() < if name == "anna" { 1200 } else { 100 });
     }
 }
+
+#[test]
+fn requests_wait_for_a_slow_verification_if_several_relays_are_ahead() {
+    let mut cluster = start_with_relays(1);
+    let old_disk = cluster.get_host(1).disk.clone();
+    add_distributed_user(&mut cluster, "anna");
+    (2..=3).for_each(|relay| cluster.set_reachable_controls(relay, &[]));
+    cluster.get_host(1).disk = old_disk;
+    cluster.start_node(1);
+    cluster.wait_until_converged();
+    cluster.get_host(1).job_duration = std::time::Duration::from_secs(2);
+    (2..=3).for_each(|relay| cluster.set_reachable_controls(relay, &[1]));
+    cluster.wait_until(|cluster| !cluster.mock_relays[&3].connections.is_empty());
+    cluster.submit_request(1, build_request("bo"));
+    cluster.wait_until(|cluster| cluster.has_user(1, "anna"));
+}

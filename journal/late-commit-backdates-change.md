@@ -5,5 +5,5 @@
 - **Cause:** An audit record has only the time of its request.
 - **Fix:** `explain` uses the revision that the users' relays recorded as applied, and names each relay that lagged. Timelines use the same records.
 - **Other attempts:** A first test paused the followers, and passed without the fix. The test now pauses the relays. Redating at commit was rejected unbuilt: replicas would differ.
-- **Cost and limits:** Without recorders, and in `ctl audit`, the time is still that of the request.
+- **Cost and limits:** It needs recorders. The audit log has [a later fix](audit-record-precedes-commit.md).
 - **Test:** `a_mute_explains_nothing_before_the_relays_have_applied_it` in `crates/quayvox/tests/headset/recording/history.rs`.

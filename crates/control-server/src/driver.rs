@@ -165,6 +165,7 @@ impl Driver {
         clock.update_estimate(now, status.node, status.voters.len(), min_time_ms);
         clock.confirm_estimate(now, &status.voters);
         self.control.set_wall_clock(time_ms);
+        self.control.set_cluster_time(self.clock.now(), clock.get_time().as_millisecond());
     }
 
     fn record_relay_clock(&mut self, relay: NodeId, message: &RelayToControl) {

@@ -70,7 +70,7 @@ impl UnloggedAlerts {
 fn collect_channels_at(state: &State, id: UserId, time_ms: i64) -> Option<Vec<String>> {
     let mut snapshot = state.snapshot.clone();
     let records = state.audit.iter().rev().take(MAX_SEARCHED_RECORD_COUNT);
-    for record in records.take_while(|record| record.time_ms > time_ms) {
+    for record in records.take_while(|record| record.get_commit_time_ms() > time_ms) {
         let inverse = record.inverse.as_ref().and_then(|bytes| Change::decode(bytes).ok());
         for operation in inverse.unwrap_or_default().operations {
             let is_relevant = match operation.get_user_name() {

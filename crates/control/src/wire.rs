@@ -138,6 +138,9 @@ pub(crate) struct Heartbeat {
     pub rules_version: u32,
     #[prost(bool, tag = 24)]
     pub is_archive_failing: bool,
+    /// The last ended term that the sender's process led, and its commit index at that end.
+    #[prost(message, optional, tag = 25)]
+    pub final_commit: Option<LogPosition>,
 }
 
 /// What one node hears from the relays. The node with the greatest should lead a verification.
@@ -284,11 +287,23 @@ pub(crate) enum LogCommand {
     /// Replaces `StartLineage` from rules version 3.
     #[prost(uint32, tag = 16)]
     StartLineageWithNewCallIds(u32),
+    /// From rules version 3.
+    #[prost(message, tag = 17)]
+    RecordCommitTime(CommitTime),
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct CommitTime {
+    #[prost(message, required, tag = 1)]
+    pub revision: WireRevision,
+    /// Unix time.
+    #[prost(int64, tag = 2)]
+    pub time_ms: i64,
 }
 
 #[derive(Message)]
 struct LogPayload {
-    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15, 16")]
+    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15, 16, 17")]
     command: Option<LogCommand>,
 }
 

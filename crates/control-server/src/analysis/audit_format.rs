@@ -24,7 +24,7 @@ pub fn describe_record(
         hash: HEXLOWER.encode(&record.hash),
         key: record.key.clone(),
         actor: record.actor.clone(),
-        time: to_timestamp(record.time_ms),
+        time: to_timestamp(record.get_commit_time_ms()),
         time_unknown: record.is_recovered(),
         summary: match operation_count {
             0 => "end a credential or a schedule; see the administration log".into(),

@@ -158,7 +158,7 @@ fn iter_matching_changes(
         let version = record.get_revision().version;
         query.after.is_none_or(|after| version > after)
             && query.before.is_none_or(|before| version < before)
-            && (is_in_period(query, record.time_ms) || is_undated_match)
+            && (is_in_period(query, record.get_commit_time_ms()) || is_undated_match)
             && query.key.as_ref().is_none_or(|key| *key == record.key)
     });
     let next_record = move || if query.newest_first { records.next_back() } else { records.next() };

@@ -7,6 +7,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Delta, HashedSnapshot, Revision};
 use raft::eraftpb::Entry;
 
+use super::commit_times::AppliedChange;
 use super::consensus::stop_replica;
 use super::jobs::{JobOutput, Jobs};
 use crate::agreement::RevisionHash;
@@ -34,6 +35,7 @@ pub(super) struct AppliedBatch {
     pub hashes: Vec<RevisionHash>,
     pub position: LogPosition,
     pub keys: Vec<String>,
+    pub changes: Vec<AppliedChange>,
     /// `None` where the snapshot was replaced.
     pub deltas: Vec<Option<Delta>>,
     /// The last entry's command, if it is for the node instead of the state.
@@ -56,7 +58,15 @@ fn apply_batch(
             Ok(Some(LogCommand::Request(request))) => {
                 // The state keeps the result under the request's key.
                 let _ = state.apply_request(&request);
+                let (position, revision) = (batch.position, state.snapshot.revision);
+                if revision != base {
+                    let request_time_ms = request.time_ms;
+                    batch.changes.push(AppliedChange { position, revision, request_time_ms });
+                }
                 batch.keys.push(request.key);
+            }
+            Ok(Some(LogCommand::RecordCommitTime(commit))) => {
+                state.audit.set_commit_time(commit.revision.into(), commit.time_ms)
             }
             Ok(Some(LogCommand::Adopt(update))) => state.adopt_update(&update),
             Ok(Some(LogCommand::AdoptRejections(rejections))) => {

@@ -417,6 +417,7 @@ impl Control {
     fn process_raft_output(&mut self) {
         self.update_leadership();
         let output = self.consensus.take_output(&mut self.peers);
+        self.commit_times.record_commit_index(self.now, self.consensus.get_store().metadata.commit);
         if output.has_replaced_state {
             self.requests.repeat_attempts();
             self.cancel_state_work();
@@ -466,6 +467,7 @@ impl Control {
         if !batch.hashes.is_empty() {
             self.agreement.add_candidate(batch.hashed.clone(), batch.hashes);
         }
+        self.commit_times.record_changes(&batch.changes, batch.position.index);
         self.application.finish_application(batch.hashed, batch.remaining);
         let store = self.consensus.get_store_mut();
         (store.state, store.applied) = (batch.state, batch.position);
@@ -520,6 +522,7 @@ impl Control {
         if term != self.leadership.as_ref().map(Leadership::get_term) {
             self.leadership = term.map(Leadership::new);
             self.proposer.start_term(term);
+            self.commit_times.handle_leadership_change(&self.consensus);
         }
     }
 
@@ -528,6 +531,7 @@ impl Control {
         if !self.consensus.can_propose() {
             return;
         }
+        self.commit_times.propose_times(self.now, &mut self.consensus, &self.peers);
         if let Some(change) = self.get_membership().find_next_change() {
             change.start_change(&mut self.consensus);
         }
@@ -615,6 +619,7 @@ impl Control {
         let heartbeat = Heartbeat {
             relay_contact: self.build_relay_contact(),
             is_archive_failing: self.is_archive_failing,
+            final_commit: self.commit_times.final_commit,
             ..heartbeat
         };
         self.consensus.build_envelope(PeerMessage::Heartbeat(heartbeat))

@@ -4,6 +4,7 @@
 mod addresses;
 mod announcer;
 mod application;
+mod commit_times;
 mod consensus;
 mod dispatch;
 mod divergence;
@@ -30,6 +31,7 @@ use std::time::Duration;
 use addresses::Addresses;
 use announcer::Announcer;
 use application::Application;
+use commit_times::CommitTimes;
 use consensus::Consensus;
 use expulsion::Expulsion;
 use jobs::Jobs;
@@ -82,6 +84,7 @@ pub struct Control {
     consensus: Consensus,
     recovery: Recovery,
     application: Application,
+    commit_times: CommitTimes,
     agreement: Agreement,
     /// `Some` while the node leads.
     leadership: Option<Leadership>,
@@ -120,6 +123,7 @@ impl Control {
             recovery: Recovery::new(&store, is_current, disk.has_damaged_files, rng.random()),
             consensus: Consensus::new(node, store, rng.random())?,
             application: Application::new(&config),
+            commit_times: CommitTimes::default(),
             agreement: Agreement::new(node, config.keyring.clone(), &disk.entries),
             leadership: None,
             proposer: Proposer::default(),
@@ -314,6 +318,11 @@ impl Control {
     /// Heartbeats carry `time_ms`, a Unix time, so that peers can measure their clocks' skew.
     pub fn set_wall_clock(&mut self, time_ms: i64) {
         self.announcer.wall_clock_ms = Some(time_ms);
+    }
+
+    /// `time_ms` is the Unix time by which requests are dated. It also dates a late commit.
+    pub fn set_cluster_time(&mut self, now: LocalTime, time_ms: i64) {
+        self.commit_times.clock_sample = Some((now, time_ms));
     }
 
     /// Takes constant time.

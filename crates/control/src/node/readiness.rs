@@ -100,6 +100,7 @@ impl<'a> Readiness<'a> {
             applied_index: self.consensus.get_store().applied.index,
             has_witness: self.expulsion.has_direct_witness,
             relay_contact: None,
+            final_commit: None,
             rules_version: crate::command::RULES_VERSION,
             wall_clock_ms,
             is_archive_failing: false,

@@ -398,6 +398,7 @@ impl State {
             inverse,
             undone_version,
             roster_scope,
+            ..AuditRecord::default()
         });
     }
 

@@ -105,6 +105,28 @@ impl AuditLog {
         self.trim_segments(MAX_AUDIT_SIZE);
     }
 
+    /// Does nothing if the record is already in a segment.
+    pub(crate) fn set_commit_time(&mut self, revision: Revision, time_ms: i64) {
+        if let Ok(index) = self.tail.binary_search_by_key(&revision, |record| record.get_revision())
+        {
+            let record = Arc::make_mut(&mut self.tail[index]);
+            self.tail_size -= record.encoded_len();
+            record.commit_time_ms = Some(time_ms);
+            self.tail_size += record.encoded_len();
+        }
+    }
+
+    /// Returns `revision`, without the changes that were requested, but not committed, by `time_ms`.
+    pub fn find_committed_revision(&self, mut revision: Revision, time_ms: i64) -> Revision {
+        while let Some(record) = self.iter_from(revision).next()
+            && record.get_revision() == revision
+            && record.commit_time_ms > Some(time_ms)
+        {
+            revision = record.delta.get_base_revision();
+        }
+        revision
+    }
+
     pub fn take_displaced_segments(&mut self) -> Vector<Arc<AuditSegment>> {
         std::mem::take(&mut self.displaced_segments)
     }

@@ -58,7 +58,7 @@ impl AuditSegment {
         let (base, base_hash) =
             (records[0].delta.get_base_revision(), records[0].delta.get_base_hash());
         let base_hash = base_hash.unwrap_or_default().0.to_vec();
-        let times = records.iter().map(|record| record.time_ms);
+        let times = records.iter().flat_map(|record| [record.time_ms, record.get_commit_time_ms()]);
         let [min_time_ms, max_time_ms] =
             [times.clone().min(), times.max()].map(Option::unwrap_or_default);
         for record in &mut records {

@@ -195,6 +195,9 @@ pub struct AuditRecord {
     /// Set if the change is a roster. It is always `None` below rules version 3.
     #[prost(message, optional, tag = 12)]
     pub roster_scope: Option<RosterScope>,
+    /// Set if the commit is known to be long after `time_ms`, which is the time of the request.
+    #[prost(int64, optional, tag = 13)]
+    pub commit_time_ms: Option<i64>,
 }
 
 /// The memberships that a roster states in full for each of its users, also where they stay as they are.
@@ -210,6 +213,10 @@ impl AuditRecord {
     /// Returns whether the change came back from a relay, so that `time_ms` is only a lower bound.
     pub fn is_recovered(&self) -> bool {
         self.key.is_empty() && self.actor == RECOVERY_ACTOR
+    }
+
+    pub fn get_commit_time_ms(&self) -> i64 {
+        self.commit_time_ms.unwrap_or(self.time_ms)
     }
 
     pub fn get_revision(&self) -> Revision {

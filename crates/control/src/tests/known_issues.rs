@@ -1,7 +1,7 @@
 //! Open bugs. Each test asserts the correct behaviour, and is expected to fail at that assertion.
 
 use super::cluster::{Cluster, build_request};
-use crate::{Outcome, Request};
+use crate::Outcome;
 
 #[test]
 #[should_panic(expected = "known issue:")]
@@ -32,18 +32,4 @@ fn a_rebooted_majority_accepts_changes_while_one_voter_stays_down() {
     cluster.advance_ms(60_000);
     let outcome = cluster.execute_request(1, build_request("bo"));
     assert!(matches!(outcome, Outcome::Acknowledged(_)), "known issue: the outcome is {outcome:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
-fn an_audit_record_is_not_dated_long_before_its_commit() {
-    let mut cluster = Cluster::start(1, 1);
-    cluster.get_host(1).is_disk_stalled = true;
-    cluster.submit_request(1, Request { time_ms: 1000, ..build_request("anna") });
-    cluster.advance_ms(12_000);
-    assert!(!cluster.has_user(1, "anna"));
-    cluster.get_host(1).is_disk_stalled = false;
-    cluster.wait_until(|cluster| cluster.has_user(1, "anna"));
-    let time_ms = cluster.get_node(1).get_state().audit.last().unwrap().time_ms;
-    assert!(time_ms >= 12_000, "known issue: time_ms is {time_ms} for a commit after 13000");
 }

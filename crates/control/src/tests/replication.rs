@@ -183,3 +183,76 @@ fn slow_changes_and_checkpoints_cause_no_election() {
     assert_eq!(cluster.wait_until_converged()[0], leader);
     assert_eq!(cluster.get_node(leader).get_status().term, term);
 }
+
+/// Submits the addition of "anna" at the cluster's time 1000.
+fn submit_dated_request(cluster: &mut Cluster, node: u32) -> crate::RequestId {
+    let nodes = cluster.hosts.values_mut().filter_map(|host| host.control.as_mut());
+    nodes.for_each(|node| node.set_cluster_time(cluster.now, 1000));
+    cluster.submit_request(node, Request { time_ms: 1000, ..build_request("anna") })
+}
+
+fn wait_for_commit_time_ms(cluster: &mut Cluster) -> i64 {
+    cluster.wait_until(|cluster| cluster.has_user(1, "anna"));
+    cluster.advance_ms(500);
+    cluster.wait_until_converged();
+    cluster.get_node(1).get_state().audit.last().unwrap().get_commit_time_ms()
+}
+
+#[test]
+fn an_audit_record_is_not_dated_long_before_its_commit() {
+    for (control_count, seed) in [(1, 1), (3, 1), (3, 2), (3, 3), (5, 1)] {
+        let mut cluster = Cluster::start(control_count, seed);
+        cluster.hosts.values_mut().for_each(|host| host.is_disk_stalled = true);
+        submit_dated_request(&mut cluster, 1);
+        cluster.advance_ms(12_000);
+        assert!(!cluster.has_user(1, "anna"));
+        cluster.hosts.values_mut().for_each(|host| host.is_disk_stalled = false);
+        assert!((13_000..16_000).contains(&wait_for_commit_time_ms(&mut cluster)));
+        let audit = &cluster.get_node(1).get_state().audit;
+        let versions = [12_000, 16_000]
+            .map(|time_ms| audit.find_committed_revision(Revision::new(1, 2), time_ms).version.0);
+        assert_eq!(versions, [1, 2]);
+    }
+}
+
+#[test]
+fn a_change_that_commits_just_before_an_outage_keeps_its_time() {
+    for is_crash in [false, true] {
+        let mut cluster = Cluster::start(3, 1);
+        let [leader, ..] = cluster.get_roles::<3>();
+        submit_dated_request(&mut cluster, leader);
+        cluster.wait_until(|cluster| cluster.has_user(leader, "anna"));
+        for node in 1..=3 {
+            cluster.get_host(node).is_paused = true;
+            cluster.drop_messages(leader, node);
+        }
+        cluster.advance_ms(12_000);
+        for node in 1..=3 {
+            cluster.get_host(node).is_paused = false;
+            if is_crash || node != leader {
+                cluster.start_node(node);
+                let now = cluster.now;
+                cluster.get_node(node).set_cluster_time(now, 13_000);
+            }
+        }
+        assert_eq!(wait_for_commit_time_ms(&mut cluster), 1000);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_late_commit_is_dated_after_a_restart_of_its_first_leader() {
+    let mut cluster = Cluster::start(3, 1);
+    let [leader, followers @ ..] = cluster.get_roles::<3>();
+    followers.iter().for_each(|node| cluster.get_host(*node).is_disk_stalled = true);
+    submit_dated_request(&mut cluster, leader);
+    cluster.advance_ms(100);
+    cluster.crash_node(leader);
+    cluster.advance_ms(11_900);
+    cluster.start_node(leader);
+    let now = cluster.now;
+    cluster.get_node(leader).set_cluster_time(now, 13_000);
+    followers.iter().for_each(|node| cluster.get_host(*node).is_disk_stalled = false);
+    let time_ms = wait_for_commit_time_ms(&mut cluster);
+    assert!(time_ms >= 13_000, "known issue: time_ms is {time_ms} for a commit after 13000");
+}

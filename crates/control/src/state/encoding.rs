@@ -93,6 +93,8 @@ struct StateRecord {
     unenrolled_nodes: Vec<u32>,
     #[prost(bytes = "bytes", optional, tag = 99)]
     displaced_headsets: Option<Bytes>,
+    #[prost(btree_map = "int64, bytes", tag = 110)]
+    displaced_logs: BTreeMap<i64, Bytes>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -127,7 +129,7 @@ fn index_records<K: Ord + Clone, T>(records: Vec<T>, get_key: fn(&T) -> K) -> Or
 impl State {
     /// Like `encode`, and includes `ca_certificate`, which names the cluster.
     pub fn encode_backup(&self, ca_certificate: String) -> Vec<u8> {
-        let mut bytes = self.encode();
+        let mut bytes = Self { displaced_logs: OrdMap::new(), ..self.clone() }.encode();
         bytes.truncate(bytes.len() - SHA256_OUTPUT_LEN);
         bytes.extend(BackupTrailer { ca_certificate: Some(ca_certificate) }.encode_to_vec());
         append_checksum(bytes)
@@ -166,6 +168,7 @@ impl State {
                 .displaced_headsets
                 .as_ref()
                 .map(|displaced| displaced.0.encode().into()),
+            displaced_logs: self.displaced_logs.clone().into_iter().collect(),
             rules_version: self.rules_version,
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
@@ -229,6 +232,7 @@ impl State {
             },
             displaced_schedules: record.displaced_schedules.into_iter().collect(),
             displaced_headsets: displaced.map(|routes| Arc::new(DisplacedHeadsets(routes))),
+            displaced_logs: record.displaced_logs.into_iter().collect(),
             rules_version: record.rules_version,
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),

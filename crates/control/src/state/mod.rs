@@ -12,6 +12,7 @@ mod certificates;
 mod changes;
 mod digests;
 mod displaced_headsets;
+mod displaced_logs;
 mod encoding;
 mod enrolments;
 mod headset_commands;
@@ -83,6 +84,8 @@ pub struct State {
     /// The due time, by id, of each pending schedule that a restore removed and nobody cancelled.
     displaced_schedules: OrdMap<String, i64>,
     displaced_headsets: Option<Arc<displaced_headsets::DisplacedHeadsets>>,
+    /// Encoded states, by the time of the restore that replaced their audit log. Backups omit them.
+    displaced_logs: OrdMap<i64, bytes::Bytes>,
     /// The greatest `Request::rules_version` that every control node is known to implement.
     pub(crate) rules_version: u32,
     pub audit: AuditLog,

@@ -51,6 +51,10 @@ impl State {
             let shares_user_ids = revived.shares_user_ids(restored.snapshot.revision, self);
             revived.revive_headsets(&mut snapshot, shares_user_ids);
         }
+        restored.displaced_logs = match is_foreign {
+            true => self.displace_log(request.time_ms),
+            false => self.displaced_logs.clone(),
+        };
         restored.displaced_headsets = running.displaced_headsets.take();
         if is_foreign && restored.displaced_headsets.is_none() {
             restored.displaced_headsets =

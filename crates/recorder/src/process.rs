@@ -58,7 +58,8 @@ pub fn run_recorder(config: &NodeConfig) -> anyhow::Result<()> {
     let node = node.and_then(|node| topology.nodes.get(&node.id).cloned());
     let node = node.context("the recorder was removed from its cluster")?;
     let address = config.find_node_address(&node);
-    let socket = bind_server_socket(config.resolve_listen_address(address))?;
+    let address = config.resolve_listen_address(address);
+    let socket = bind_server_socket(address)?;
     let store = open_store(config)?;
     abort_on_panic();
     let clock = Clock::new();
@@ -72,7 +73,7 @@ pub fn run_recorder(config: &NodeConfig) -> anyhow::Result<()> {
         Some(store.keys.keyring.clone()),
         Some(&quayvox_node::HttpsControlApi),
     )?;
-    if config.listen.is_none() {
+    if config.record_bound_address(&node, address) {
         renewal.report_address(address);
     }
     let monitor = Arc::new(RecorderMonitor::default());

@@ -19,3 +19,4 @@ returns if no relay got the report, or the first relay to admit the headset has 
 
 **Tests.** `a_crash_before_a_selection_is_stored_sends_no_speech_to_the_previous_channel`, and
 `a_selection_that_is_stored_late_survives_a_restart` as a guard, in `crates/headset/tests/engine/talk.rs`.
+`a_crash_out_of_coverage_before_a_selection_is_stored_restores_no_previous_channel` is an expected failure.

@@ -365,7 +365,7 @@ impl Headset {
 
     fn end_activities(&mut self, now: LocalTime) {
         if self.wearer.is_some() {
-            self.announce_sign_out(now, self.is_talking());
+            self.announce_sign_out(now, self.transmitter.has_open_burst());
         }
         let has_own_headset =
             self.views.applied.as_ref().is_some_and(|view| !view.user.headsets.is_empty());

@@ -13,7 +13,7 @@ use crate::stored_state::{Generation, StateStore};
 
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct ViewRecord {
-    /// A whole `ViewUpdate`, from the last change to the user's own rights, or loss of a talker.
+    /// A whole `ViewUpdate`, from the last change to the user's own rights or call, or loss of a talker.
     #[prost(bytes = "bytes", tag = 1)]
     view: Bytes,
     #[prost(message, optional, tag = 2)]
@@ -77,7 +77,9 @@ impl OwnRights {
     /// Returns the view to apply: `received`, unless the stored one is newer.
     pub fn store_view(&mut self, received: Arc<View>, store: &mut StateStore) -> Arc<View> {
         let needs_write = match self.applied.replace(received.clone()) {
-            Some(previous) => has_lost_talker(&previous, &received),
+            Some(previous) => {
+                has_lost_talker(&previous, &received) || previous.call != received.call
+            }
             None => match decode_view(store) {
                 Some(stored) if stored.revision > received.revision => {
                     return self.applied.insert(stored.into()).clone();

@@ -19,7 +19,7 @@ const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// The pause before a sign-out or hang-up that has only applied locally is requested again.
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(5);
-/// The longest time for which a sign-out delays a power-off.
+/// The longest time for which a sign-out or an emergency delays a power-off.
 const POWER_OFF_TIMEOUT: Duration = Duration::from_secs(1);
 const NO_REPLY_REASON: &str = "no control node answered; existing routes keep carrying voice";
 
@@ -126,8 +126,8 @@ impl RequestQueue {
         self.power_off_deadline.get_or_insert(now + POWER_OFF_TIMEOUT);
     }
 
-    pub fn is_power_off_complete(&self, now: LocalTime) -> bool {
-        !self.has_request(RequestKind::SignOut)
+    pub fn is_power_off_complete(&self, now: LocalTime, has_unanswered_alert: bool) -> bool {
+        !(has_unanswered_alert || self.has_request(RequestKind::SignOut))
             || self.power_off_deadline.is_none_or(|deadline| deadline <= now)
     }
 

@@ -22,9 +22,21 @@ use crate::talk::Diversion;
 use crate::view_cues::collect_view_cues;
 use crate::{Event, Headset, Volume};
 
+/// Returns the call of `view` that takes the talk button from `channel`, a call of `previous`.
+fn follow_call(channel: ChannelId, previous: &View, view: &View) -> Option<ChannelId> {
+    let ([old, new], call) = (find_continuation(previous, view)?, view.call.as_ref()?.call?);
+    (old == channel && (call.is_answered || call.caller == view.user.id)).then_some(new)
+}
+
 impl Headset {
     /// Clears the audio that `view` revokes, and only then acknowledges it.
     pub(crate) fn apply_view(&mut self, now: LocalTime, view: Arc<View>) {
+        if let Some(restored) = self.call.restored_channel
+            && let Some(stored) =
+                decode_view(&self.store).filter(|old| old.revision < view.revision)
+        {
+            self.call.restored_channel = follow_call(restored, &stored, &view).or(Some(restored));
+        }
         let view = self.rights.store_view(view, &mut self.store);
         let previous = self.views.applied.replace(view.clone());
         self.connections
@@ -121,12 +133,10 @@ impl Headset {
                 self.outputs.emit_event(Event::RoutesChanged(routes.clone()));
             }
             let (transmitter, mut context) = self.borrow_transmitter();
-            if let Some([old, new]) =
-                previous.as_ref().and_then(|previous| find_continuation(previous, &routes))
-                && transmitter.get_diversion() == Some(Diversion::Channel(old))
+            if let (Some(Diversion::Channel(old)), Some(previous)) =
+                (transmitter.get_diversion(), &previous)
+                && let Some(new) = follow_call(old, previous, &routes)
                 && !has_new_wearer
-                && (routes.call.as_ref().and_then(|slice| slice.call))
-                    .is_some_and(|call| call.is_answered || call.caller == routes.user.id)
             {
                 transmitter.set_diversion(Some(Diversion::Channel(new)), &mut context);
             }

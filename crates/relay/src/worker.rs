@@ -219,6 +219,8 @@ pub(crate) struct SessionState {
 pub(crate) struct TrunkState {
     /// Datagrams pass in both directions.
     pub is_up: bool,
+    /// When the last datagram arrived, if none arrives any more.
+    pub silent_since: Option<LocalTime>,
     /// They pass, but in at least one direction only through this relay.
     pub detour: Option<NodeId>,
     pub revision: Option<Revision>,

@@ -71,6 +71,8 @@ pub struct PipeSource {
     last_read_at: LocalTime,
     /// The age of the latest block of a live writer at its tick.
     latency: Duration,
+    /// The same age, if it is too great for capture times to include.
+    excessive_latency: Option<Duration>,
     context: Context,
 }
 
@@ -90,6 +92,7 @@ impl PipeSource {
             is_read_ahead: false,
             last_read_at: LocalTime::default(),
             latency: Duration::ZERO,
+            excessive_latency: None,
             context: context.clone(),
         }
     }
@@ -125,8 +128,11 @@ impl PipeSource {
 
     /// A step in the capture times makes listeners drop as much audio, so it waits for silence.
     fn update_latency(&mut self, time: LocalTime, block: &SampleBlock) {
+        let (age, is_live) =
+            (self.backlog.get_age(time), !(self.is_recording || self.is_read_ahead));
+        self.excessive_latency = age.filter(|age| is_live && *age > MAX_INPUT_DELAY);
         // Audio that is written further ahead is a recording, which is captured as it plays.
-        let Some(age) = self.backlog.get_age(time).filter(|age| *age <= MAX_INPUT_DELAY) else {
+        let Some(age) = age.filter(|age| *age <= MAX_INPUT_DELAY) else {
             return;
         };
         let max_step = if is_silent(block) { MAX_INPUT_DELAY } else { MAX_LATENCY_SLEW };
@@ -249,7 +255,7 @@ impl Source for PipeSource {
     }
 
     fn get_latency(&self) -> Duration {
-        self.latency
+        self.excessive_latency.unwrap_or(self.latency)
     }
 
     fn get_mark(&self, now: LocalTime) -> InputMark {
@@ -362,7 +368,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue:")]
     fn the_latency_includes_the_wait_of_250_ms_chunks() {
         let (reader, mut writer) = std::io::pipe().unwrap();
         let mut source =
@@ -375,7 +380,7 @@ mod tests {
             source.read_blocks(LocalTime::MIN_START + Duration::from_millis(5 * tick), &mut |_| {});
         }
         let latency = source.get_latency();
-        assert!(latency >= Duration::from_millis(240), "known issue: the latency is {latency:?}");
+        assert!(latency >= Duration::from_millis(240), "the latency is {latency:?}");
     }
 
     #[test]

@@ -32,6 +32,8 @@ const SUSPICION_WINDOW: Duration = Duration::from_millis(100 + FRAME_MS as u64);
 /// Spreads the receipts of a large channel's listeners.
 const MAX_JITTER_MS: u32 = 500;
 const MIN_SEND_INTERVAL: Duration = Duration::from_secs(5);
+/// Final receipts that speech keeps from being sent are stored at this interval.
+const STORE_INTERVAL: Duration = Duration::from_secs(2);
 /// The records of each kind that wait for the cluster's time, which never comes without recorders.
 const MAX_UNDATED_COUNT: usize = 2500;
 
@@ -63,6 +65,7 @@ pub(crate) struct ReceiptLog {
     jitter: Duration,
     /// The earliest time for a datagram that carries only receipts.
     quiet_at: LocalTime,
+    store_at: Option<LocalTime>,
     is_flush_pending: bool,
 }
 
@@ -120,6 +123,7 @@ impl ReceiptLog {
             self.recent_frames.retain(|(time, _)| captured_at - *time < SUSPICION_WINDOW);
             self.recent_frames.push_back((heard_at, span));
         }
+        self.store_at.get_or_insert(captured_at + STORE_INTERVAL);
         self.is_flush_pending = true;
     }
 
@@ -201,7 +205,8 @@ impl ReceiptLog {
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
-        (self.is_flush_pending && self.clock.offset.is_some()).then_some(self.quiet_at)
+        let timeout = self.store_at.map_or(self.quiet_at, |time| time.min(self.quiet_at));
+        (self.is_flush_pending && self.clock.offset.is_some()).then_some(timeout)
     }
 
     /// `primary` is `None` while the link is down or congested. Receipts are then stored instead.
@@ -213,6 +218,17 @@ impl ReceiptLog {
         commands: &mut VecDeque<TransportCommand>,
     ) {
         self.seal_records(now);
+        if now < self.quiet_at {
+            if self.outbox.has_unsent_batch() {
+                self.outbox.store_batches(store);
+                self.is_flush_pending = true;
+            }
+            // Limits the rate at which the flash memory is written while batches accumulate.
+            let factor = self.outbox.count_batches().div_ceil(4).max(1);
+            self.store_at = Some(now + STORE_INTERVAL * factor as u32);
+            return;
+        }
+        self.store_at = None;
         let primary = primary.filter(|_| !self.is_suspended);
         match primary {
             Some(connection) => {

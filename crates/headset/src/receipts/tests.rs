@@ -208,14 +208,13 @@ fn frames_are_inaudible_from_shortly_before_the_earpiece_is_reported_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_power_loss_after_several_bursts_loses_no_receipt() {
     let mut fixture = Fixture::new();
     fixture.receive_status(Vec::new(), false);
     (0..8).for_each(|_| fixture.play_burst());
     let kept_count =
         count_played(&fixture.take_batches()) + count_played(&fixture.store.get_record().receipts);
-    assert!(kept_count >= 50, "known issue: {kept_count} of 400 played frames are sent or stored");
+    assert!(kept_count >= 50, "{kept_count} of 400 played frames are sent or stored");
 }
 
 #[test]
@@ -227,4 +226,15 @@ fn the_frames_of_an_earpiece_failure_too_short_for_an_alarm_are_inaudible() {
     fixture.play_burst();
     fixture.advance_frames(150);
     assert_eq!(fixture.take_batches()[0].receipts[0].inaudible_count, 30);
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_power_loss_just_after_a_burst_loses_no_receipt() {
+    let mut fixture = Fixture::new();
+    fixture.receive_status(Vec::new(), false);
+    fixture.play_burst();
+    let kept_count =
+        count_played(&fixture.take_batches()) + count_played(&fixture.store.get_record().receipts);
+    assert!(kept_count == 50, "known issue: {kept_count} of 50 played frames are sent or stored");
 }

@@ -153,6 +153,12 @@ impl Emergencies {
         self.update_next_offer();
     }
 
+    /// Returns whether no relay has answered a press or an acknowledgement of this headset.
+    pub fn has_unanswered_command(&self) -> bool {
+        let mut open = self.entries.values().filter(|entry| entry.alert.is_open());
+        open.any(|entry| entry.is_acknowledging || !entry.is_confirmed)
+    }
+
     pub fn get_user(&self) -> UserId {
         self.user
     }

@@ -31,7 +31,7 @@ impl Headset {
     /// Tells the members of safety-critical channels that this headset leaves as planned. Keep
     /// driving the engine until `is_power_off_complete`, which takes at most 1 s.
     pub fn start_power_off(&mut self, now: LocalTime) {
-        self.supervision.start_power_off(now, self.is_talking());
+        self.supervision.start_power_off(now, self.transmitter.has_open_burst());
         self.requests.start_power_off(now);
         self.outputs.receipts.store_records(now, &mut self.store);
         self.connections.announce_change(now);
@@ -39,7 +39,8 @@ impl Headset {
     }
 
     pub fn is_power_off_complete(&self, now: LocalTime) -> bool {
-        self.supervision.is_power_off_complete(now) && self.requests.is_power_off_complete(now)
+        self.supervision.is_power_off_complete(now)
+            && self.requests.is_power_off_complete(now, self.emergencies.has_unanswered_command())
     }
 
     /// Returns the name of a current or former member of a safety-critical channel.

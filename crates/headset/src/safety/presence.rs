@@ -99,7 +99,14 @@ impl Presence {
         for channel in channels {
             let report = primary.and_then(|primary| self.reports.get(&(primary, channel.id)));
             let Some(report) = report.filter(|report| !report.is_final) else { continue };
-            let previous = self.current.insert(channel.id, report.clone()).unwrap_or_default();
+            let previous = self.current.remove(&channel.id).unwrap_or_default();
+            // A relay that has started during a partition never knew who is behind it.
+            let adopted = self.current.entry(channel.id).or_insert(report.clone());
+            let sites = report.unknown_sites.iter();
+            adopted
+                .partitioned_sites
+                .extend(sites.filter(|site| previous.partitioned_sites.contains(site)));
+            adopted.is_partitioned |= !adopted.partitioned_sites.is_empty();
             if channel.safety_critical && !is_supervised(channel.id) {
                 let members = iter_dropped_members(&previous, report);
                 let others = members.filter(|(user, _)| *user != view.user.id);

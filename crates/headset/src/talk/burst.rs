@@ -44,6 +44,8 @@ pub(super) struct BurstSender {
     microphone: Option<Box<Microphone>>,
     has_gain_control: bool,
     pub echo_filter: Option<Box<dyn EchoFilter>>,
+    /// After a release, how many samples of the burst `echo_filter` still holds, and their deadline.
+    pub release_tail: Option<(usize, LocalTime)>,
     pub radio_check: Option<RadioCheck>,
 }
 
@@ -54,6 +56,7 @@ impl BurstSender {
             microphone: None,
             has_gain_control,
             echo_filter: None,
+            release_tail: None,
             radio_check: None,
         }
     }
@@ -164,6 +167,7 @@ impl BurstSender {
     /// Also discards the audio that waits for a burst.
     pub fn end_burst(&mut self, reason: BurstEndReason, context: &mut TalkContext) {
         self.discard_audio();
+        self.release_tail = None;
         if let Some(burst) = self.burst.take() {
             context.uplink.send_end(context.connections);
             context.outputs.emit_event(Event::BurstEnded { channel: burst.route.channel, reason });

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use quayvox_audio::{
-    Cue, EchoFilter, FRAME_SAMPLE_COUNT, Payload, convert_samples_to_duration, measure_peak,
+    Cue, EchoFilter, FRAME_SAMPLE_COUNT, Payload, SAMPLE_RATE, convert_samples_to_duration,
+    measure_peak,
 };
 use quayvox_protocol::datagram::{FRAME_DURATION, SpeechLevel, Stamp};
 use quayvox_protocol::time::LocalTime;
@@ -23,6 +24,8 @@ const PAUSE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const STUCK_BUTTON_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time from the stuck-button warning until the burst ends.
 const STUCK_BUTTON_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// The longest wait for the microphone's samples that push a released burst out of the echo filter.
+const RELEASE_TAIL_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// A press that has a burst, or gets one after a call's start or an emergency's open microphone.
 struct Press {
@@ -75,6 +78,11 @@ impl Transmitter {
 
     pub fn is_talking(&self) -> bool {
         self.sender.get_trigger().is_some()
+    }
+
+    /// Like `is_talking`, but false from the release on.
+    pub fn has_open_burst(&self) -> bool {
+        self.is_talking() && self.sender.release_tail.is_none()
     }
 
     fn is_voice_activated(&self) -> bool {
@@ -134,10 +142,28 @@ impl Transmitter {
         filter.filter_input(samples, &mut filtered);
         let delay =
             filter.get_delay() + convert_samples_to_duration(filter.get_pending_sample_count());
-        if !filtered.is_empty() {
-            self.send_samples(end_time - delay, &filtered, context);
+        let mut remaining = &filtered[..];
+        if let Some((count, _)) = &mut self.sender.release_tail {
+            if let Some((tail, later)) = remaining.split_at_checked(*count) {
+                let tail_end_time = end_time - delay - convert_samples_to_duration(later.len());
+                self.send_samples(tail_end_time, tail, context);
+                self.finish_release(context);
+                remaining = later;
+            } else {
+                *count -= remaining.len();
+            }
+        }
+        if !remaining.is_empty() {
+            self.send_samples(end_time - delay, remaining, context);
         }
         self.filtered_samples = filtered;
+    }
+
+    /// Ends a released burst that waits for the echo filter.
+    fn finish_release(&mut self, context: &mut TalkContext) {
+        if self.sender.release_tail.is_some() {
+            self.sender.flush_burst(context);
+        }
     }
 
     fn send_samples(
@@ -249,6 +275,7 @@ impl Transmitter {
         now: LocalTime,
         context: &mut TalkContext,
     ) -> Result<ChannelId, TalkError> {
+        self.finish_release(context);
         if let (Some(Trigger::Button | Trigger::HandsFree), Some(channel)) =
             (self.sender.get_trigger(), self.sender.get_channel())
             && !self.is_voice_activated()
@@ -307,7 +334,16 @@ impl Transmitter {
     pub fn release_talk(&mut self, now: LocalTime, context: &mut TalkContext) {
         self.press = None;
         if self.sender.get_trigger() == Some(Trigger::Button) {
-            self.sender.flush_burst(context);
+            match self.sender.echo_filter.as_ref().filter(|_| self.emergency_microphone.is_closed())
+            {
+                Some(filter) => {
+                    let count = (filter.get_delay() * SAMPLE_RATE).as_secs() as usize
+                        + filter.get_pending_sample_count();
+                    let deadline = now.max(context.input_at) + RELEASE_TAIL_TIMEOUT;
+                    self.sender.release_tail.get_or_insert((count, deadline));
+                }
+                None => self.sender.flush_burst(context),
+            }
         }
         self.update_emergency(now.max(context.input_at), context);
     }
@@ -519,12 +555,16 @@ impl Transmitter {
         let timeouts = [
             self.press.as_ref().map(|press| press.timeout),
             self.sender.radio_check.as_ref().map(|check| check.deadline),
+            self.sender.release_tail.map(|(_, deadline)| deadline),
             self.emergency_microphone.poll_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
 
     pub fn handle_timeout(&mut self, now: LocalTime, context: &mut TalkContext) {
+        if self.sender.release_tail.is_some_and(|(_, deadline)| deadline <= now) {
+            self.finish_release(context);
+        }
         self.advance_radio_check(now, context);
         self.check_stuck_button(now, context);
         self.update_emergency(now, context);

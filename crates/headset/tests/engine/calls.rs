@@ -422,3 +422,22 @@ fn a_caller_is_told_when_the_other_party_hangs_up_without_a_majority() {
         .any(|cue| !testbed.clients[TALKER].find_cue_times(cue).is_empty());
     assert!(is_heard || has_cue, "the caller is not heard, and has no cue");
 }
+
+#[test]
+fn a_call_outlasts_a_change_of_holder_after_a_rename_or_during_a_restart() {
+    let results = [true, false].map(|is_renamed| {
+        let mut testbed = start_answered_call();
+        add_held_device(&mut testbed, "user-0");
+        if is_renamed {
+            let (user, name) = ("user-0".into(), Some("dora".into()));
+            testbed.apply_change([UpdateUser { user, name, ..Default::default() }.into()]);
+        } else {
+            testbed.set_link_state(CALLEE, LinkState::Down);
+        }
+        testbed.apply_change([SignOut { device: "unit".into() }.into()]);
+        testbed.restart_client(CALLEE);
+        testbed.advance_millis(2000);
+        testbed.find_listeners(CALLEE)
+    });
+    assert_eq!(results, [[CALLER]; 2]);
+}

@@ -1,26 +1,9 @@
 //! Open bugs. Each test asserts the correct behaviour, and is expected to fail at that assertion.
 
 use quayvox_headset::StoredState;
-use quayvox_routing::Operation;
+use quayvox_routing::{HeadsetId, Operation, SiteId};
 
 use crate::testbed::*;
-
-fn move_to_crane(index: usize) -> Operation {
-    Operation::move_user(&format!("user-{index}"), "crew", "crane")
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
-fn the_talker_is_warned_of_a_lift_member_who_was_cut_off_before_the_join() {
-    let mut testbed = Testbed::start(3);
-    testbed.set_link_state(LISTENER, LinkState::Down);
-    testbed.advance_millis(30_000);
-    testbed.apply_change((0..3).map(move_to_crane));
-    assert_eq!(testbed.find_listeners(TALKER), [2]);
-    testbed.press_talk(TALKER);
-    testbed.advance_millis(4000);
-    assert!(!testbed.get_alarms(TALKER).is_empty(), "known issue: the talker has no alarm");
-}
 
 #[test]
 #[should_panic(expected = "known issue:")]
@@ -39,4 +22,49 @@ fn a_pooled_device_with_an_unwritable_state_file_keeps_its_routes_without_a_majo
     let _refusal = testbed.clients[device].engine.sign_in(testbed.now, "badge-of-anna");
     testbed.advance_millis(5000);
     assert!(testbed.find_listeners(TALKER) == [device], "known issue: the device stays locked");
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn the_talker_is_warned_of_a_joiner_who_was_cut_off_at_another_site() {
+    let mut testbed = Testbed::start(2);
+    testbed.clients[LISTENER] = testbed.create_client(LISTENER, HeadsetId(1), SiteId(1));
+    testbed.restart_client(LISTENER);
+    testbed.advance_millis(20_000);
+    assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+    testbed.set_link_state(LISTENER, LinkState::Down);
+    testbed.advance_millis(30_000);
+    testbed
+        .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
+    testbed.send_burst(4000);
+    assert!(!testbed.get_alarms(TALKER).is_empty(), "known issue: the talker has no alarm");
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_crash_out_of_coverage_before_a_selection_is_stored_restores_no_previous_channel() {
+    let mut testbed = Testbed::start(2);
+    testbed.apply_change([Operation::join_channel("user-0", "crane", false)]);
+    testbed.set_link_state(TALKER, LinkState::Down);
+    testbed.advance_millis(30_000);
+    testbed.clients[TALKER].is_storage_writable = false;
+    testbed.clients[TALKER].engine.select_channel(CRANE).unwrap();
+    testbed.restart_client(TALKER);
+    testbed.advance_millis(2000);
+    let listeners = testbed.find_listeners(TALKER);
+    assert!(listeners.is_empty(), "known issue: the previous channel hears the talker");
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_reassigned_badge_locks_an_offline_device() {
+    let mut testbed = Testbed::start(1);
+    testbed.add_badge_user("anna", "crew");
+    let device = testbed.add_pooled_device("unit");
+    testbed.clients[device].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+    testbed.advance_millis(1000);
+    testbed.set_link_state(device, LinkState::Down);
+    testbed.assign_badge("anna", "new-badge");
+    testbed.clients[device].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+    assert!(testbed.clients[device].engine.is_signed_out(), "known issue: the badge is accepted");
 }

@@ -322,3 +322,20 @@ fn a_holding_resumes_after_a_restart_unless_its_badge_or_its_device_has_changed(
         assert_eq!(testbed.clients[other_index].engine.is_signed_out(), !changes_device);
     }
 }
+
+#[test]
+fn a_power_off_waits_at_most_a_second_for_an_emergency() {
+    for (outage_ms, expected) in [(100, true), (5000, false)] {
+        let mut testbed = Testbed::start(2);
+        let started_at = testbed.now;
+        testbed.clients[TALKER].uplink =
+            LinkState::StalledUntil(started_at + Duration::from_millis(outage_ms));
+        testbed.clients[TALKER].engine.raise_emergency(started_at);
+        testbed.clients[TALKER].engine.start_power_off(started_at);
+        while !testbed.clients[TALKER].engine.is_power_off_complete(testbed.now) {
+            testbed.advance_millis(1);
+            assert!(testbed.now - started_at <= Duration::from_secs(1));
+        }
+        assert_eq!(!testbed.get_alarms(LISTENER).is_empty(), expected);
+    }
+}

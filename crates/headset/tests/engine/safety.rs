@@ -218,3 +218,44 @@ fn a_headset_that_was_offline_for_11_minutes_sounds_only_unacknowledged_emergenc
         assert_eq!(testbed.get_alarms(LISTENER), expected);
     }
 }
+
+/// Returns once the listener is at the other site.
+fn start_two_sites() -> Testbed {
+    let mut testbed = Testbed::start(2);
+    testbed.clients[LISTENER].site.0 = 1;
+    testbed.restart_client(LISTENER);
+    testbed.advance_millis(3000);
+    testbed
+}
+
+#[test]
+fn the_unreachable_alarm_outlasts_a_restart_of_the_relays_but_not_the_partition() {
+    let mut testbed = start_two_sites();
+    testbed.is_partitioned = true;
+    testbed.advance_millis(3000);
+    for index in 0..2 {
+        testbed.kill_relay(index);
+        testbed.start_relay(index);
+        testbed.advance_millis(6000);
+        assert_eq!(testbed.get_alarms(TALKER), [Cue::MembersUnreachable]);
+    }
+    testbed.is_partitioned = false;
+    testbed.advance_millis(5000);
+    assert_eq!(testbed.get_alarms(TALKER), []);
+}
+
+#[test]
+fn a_return_to_a_restarted_relay_gives_no_cue_for_a_listener_at_another_site() {
+    let mut testbed = start_two_sites();
+    testbed.wan_delay = std::time::Duration::from_millis(30);
+    testbed.set_talk_mode(TALKER, quayvox_headset::TalkMode::OpenMicrophone);
+    testbed.kill_relay(0);
+    for round_index in 0..8 {
+        testbed.kill_relay(1);
+        testbed.advance_millis(3500 + 230 * round_index);
+        testbed.clear_events();
+        testbed.start_relay(1);
+        testbed.advance_millis(5000);
+        assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::NoListeners), []);
+    }
+}

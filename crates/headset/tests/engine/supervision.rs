@@ -827,3 +827,55 @@ fn an_emergency_just_after_a_release_gives_no_member_alarm() {
     testbed.advance_millis(1400);
     assert_eq!(testbed.get_alarms(DRIVER), []);
 }
+
+#[test]
+fn the_talker_is_warned_of_a_lift_member_who_was_cut_off_before_the_join() {
+    let mut testbed = Testbed::start(3);
+    testbed.set_link_state(LISTENER, LinkState::Down);
+    testbed.advance_millis(30_000);
+    testbed.apply_change((0..3).map(move_to_crane));
+    assert_eq!(testbed.find_listeners(TALKER), [2]);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(4000);
+    assert!(!testbed.get_alarms(TALKER).is_empty(), "the talker has no alarm");
+}
+
+#[test]
+fn a_joiner_alarms_the_lift_only_after_a_recent_loss_of_contact() {
+    for (outage_ms, expected) in [(3000, &["user-2"][..]), (90_000, &["user-2"]), (400_000, &[])] {
+        let mut testbed = Testbed::start(3);
+        testbed.apply_change([SIGNALLER, DRIVER].map(move_to_crane));
+        testbed.set_link_state(2, LinkState::Down);
+        testbed.advance_millis(outage_ms);
+        testbed.apply_change([Operation::join_channel("user-2", "crane", true)]);
+        testbed.advance_millis(1700);
+        assert_eq!(list_lost_members(&testbed, SIGNALLER), expected, "after {outage_ms} ms");
+        testbed.clients[SIGNALLER].engine.acknowledge_alarms();
+        testbed.advance_millis(100);
+        testbed.restart_client(SIGNALLER);
+        testbed.advance_millis(5000);
+        assert_eq!(testbed.get_alarms(SIGNALLER), []);
+        testbed.set_link_state(2, LinkState::Up);
+        testbed.advance_millis(15_000);
+        assert_eq!(testbed.get_alarms(DRIVER), []);
+    }
+}
+
+#[test]
+fn a_short_pause_of_a_members_only_relay_gives_no_alarm_over_the_limit() {
+    let mut testbed = start_burst(35, 0);
+    // The driver cannot attach to the restarted relay.
+    testbed.clients[DRIVER].receives_messages = false;
+    testbed.kill_relay(1);
+    testbed.start_relay(1);
+    testbed.advance_millis(2000);
+    assert!(testbed.clients[SIGNALLER].engine.is_ready());
+    testbed.paused_relay = Some(0);
+    testbed.advance_millis(300);
+    testbed.paused_relay = None;
+    testbed.advance_millis(2000);
+    assert_eq!(testbed.clients[SIGNALLER].find_cue_times(Cue::MemberDropped), []);
+    testbed.paused_relay = Some(0);
+    testbed.advance_millis(1200);
+    assert_eq!(testbed.get_alarms(SIGNALLER), [Cue::MemberDropped]);
+}

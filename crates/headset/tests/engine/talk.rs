@@ -418,3 +418,44 @@ fn a_selection_that_is_stored_late_survives_a_restart() {
         assert_eq!(testbed.clients[TALKER].engine.get_talk_channel(), Some(CRANE));
     }
 }
+
+/// Delays its input by 10 ms.
+struct DelayFilter(Vec<f32>);
+
+impl quayvox_audio::EchoFilter for DelayFilter {
+    fn record_output(&mut self, _samples: &[f32]) {}
+
+    fn filter_input(&mut self, samples: &[f32], output: &mut Vec<f32>) {
+        self.0.extend(samples);
+        output.extend(self.0.drain(..samples.len()));
+    }
+
+    fn get_pending_sample_count(&self) -> usize {
+        0
+    }
+
+    fn get_delay(&self) -> Duration {
+        Duration::from_millis(10)
+    }
+
+    fn discard_input(&mut self) {
+        self.0.fill(0.0);
+    }
+}
+
+#[test]
+fn an_echo_filter_sends_the_audio_before_a_release_and_none_after_it() {
+    for (amplitudes, expected) in [([0.2, 0.0], true), ([0.0, 0.2], false)] {
+        let mut testbed = Testbed::start(2);
+        testbed.clients[TALKER].engine.set_echo_filter(Box::new(DelayFilter(vec![0.0; 480])));
+        testbed.clients[TALKER].amplitude = 0.0;
+        testbed.press_talk(TALKER);
+        testbed.advance_millis(200);
+        testbed.clients[TALKER].amplitude = amplitudes[0];
+        testbed.advance_millis(10);
+        testbed.clients[TALKER].amplitude = amplitudes[1];
+        testbed.finish_burst(0);
+        assert_eq!(testbed.clients[LISTENER].output_peak > 0.05, expected);
+        assert_eq!(count_burst_ends(&testbed, BurstEndReason::Released), 1);
+    }
+}

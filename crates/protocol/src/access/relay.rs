@@ -158,6 +158,15 @@ pub struct Reachability {
     /// Those of `offline_headsets` that are reachable, and whose earpiece works.
     #[prost(message, repeated, tag = "15")]
     pub hearing_faulty_headsets: Vec<MemberHeadset>,
+    /// The unreachable `members` who fell silent at this relay in the last 5 minutes, with no power-off.
+    #[prost(uint32, repeated, tag = "16")]
+    pub lost_members: Vec<u32>,
+    /// The sites of `is_partitioned`.
+    #[prost(uint32, repeated, tag = "17")]
+    pub partitioned_sites: Vec<u32>,
+    /// The sites that may have unreachable members, and whose presence this relay has not received.
+    #[prost(uint32, repeated, tag = "18")]
+    pub unknown_sites: Vec<u32>,
 }
 
 /// One headset of a user, as its streams identify it.

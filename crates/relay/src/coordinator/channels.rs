@@ -65,7 +65,8 @@ struct Audience {
     destinations: Destinations,
     /// In id order.
     reachable_members: Vec<(UserId, Availability)>,
-    is_partitioned: bool,
+    partitioned_sites: BTreeSet<u32>,
+    unknown_sites: BTreeSet<u32>,
 }
 
 impl Coordinator {
@@ -137,7 +138,7 @@ impl Coordinator {
                 self.channels.deferred.insert(id);
                 self.schedule_channel_refresh(now);
             } else {
-                self.refresh_channel(id);
+                self.refresh_channel(now, id);
             }
         }
     }
@@ -159,15 +160,15 @@ impl Coordinator {
         let mut interval = Duration::ZERO;
         while let Some(id) = self.channels.deferred.pop_first() {
             interval += REFRESH_INTERVAL_PER_MEMBER * self.count_members(id) as u32;
-            self.refresh_channel(id);
+            self.refresh_channel(now, id);
         }
         self.channels.next_batch_at = now + interval.min(MAX_REFRESH_INTERVAL);
     }
 
-    fn refresh_channel(&mut self, id: ChannelId) {
+    fn refresh_channel(&mut self, now: LocalTime, id: ChannelId) {
         let Some(snapshot) = &self.snapshot else { return };
         let channel = snapshot.channels.get(&id);
-        let Audience { mut destinations, reachable_members, is_partitioned } =
+        let Audience { mut destinations, reachable_members, partitioned_sites, unknown_sites } =
             channel.map(|channel| self.locate_audience(snapshot, channel)).unwrap_or_default();
         let is_safety_critical = channel.is_some_and(|channel| channel.safety_critical);
         let (mut members, mut browser_members) = (Vec::new(), Vec::new());
@@ -193,6 +194,11 @@ impl Coordinator {
         let online_members = list_members(&[Availability::Reachable]);
         let faulty_members = list_members(&[Availability::EarpieceLost, Availability::ListenOnly]);
         let hearing_faulty_members = list_members(&[Availability::ListenOnly]);
+        let lost_members = Vec::from_iter(members.iter().copied().filter(|id| {
+            reachable_members.binary_search_by_key(id, |(member, _)| member.0).is_err()
+                && self.has_lost_contact(now, UserId(*id))
+                && !browser_members.contains(id)
+        }));
 
         let (mut online_headsets, mut offline_headsets) = (Vec::new(), Vec::new());
         let mut hearing_faulty_headsets = Vec::new();
@@ -210,6 +216,8 @@ impl Coordinator {
             }
         }
 
+        let is_partitioned = !partitioned_sites.is_empty();
+        let is_starting = self.presence.start_deadline.is_some() && !unknown_sites.is_empty();
         let revision = is_safety_critical.then(|| snapshot.revision.into());
         let common = Reachability {
             channel: id.0,
@@ -223,6 +231,9 @@ impl Coordinator {
             online_headsets,
             offline_headsets,
             hearing_faulty_headsets,
+            lost_members,
+            partitioned_sites: Vec::from_iter(partitioned_sites),
+            unknown_sites: Vec::from_iter(unknown_sites),
             ..Reachability::default()
         };
 
@@ -234,7 +245,7 @@ impl Coordinator {
                     .send_message(connection, RelayMessage::Reachability(report).into_bytes());
             }
         }
-        for (connection, sent) in &mut tracked.listeners {
+        for (connection, sent) in tracked.listeners.iter_mut().filter(|_| !is_starting) {
             let session = &self.sessions.by_connection[connection];
             destinations.worker_mask |= 1 << session.address.worker;
             // No frame passes between lineages, and no statement can bridge them.
@@ -254,6 +265,13 @@ impl Coordinator {
                     revision.or(has_newer_lineage.then(|| snapshot.revision.into()));
                 reachability.names = (reachability.iter_present_members())
                     .filter(|id| !previous.is_present(*id))
+                    .chain(
+                        reachability
+                            .lost_members
+                            .iter()
+                            .copied()
+                            .filter(|id| previous.members.binary_search(id).is_err()),
+                    )
                     .filter_map(|id| Some((id, snapshot.users.get(&UserId(id))?.name.to_string())))
                     .collect();
                 self.outbox.send_message(
@@ -293,34 +311,47 @@ impl Coordinator {
         let mut members = Vec::from_iter(snapshot.iter_audience(channel));
         members.sort_unstable();
         members.dedup();
+        let unknown_sites = self.collect_unknown_sites();
         for member in members {
             // The home site always gets the frames, so speech does not wait for its presence.
             if let Some(site) = snapshot.users.get(&member).and_then(|user| user.site) {
                 insert_sorted(&mut destinations.remote_sites, site);
             }
-            let (mut availability, mut is_partitioned) = (Availability::Unreachable, false);
+            let (mut availability, mut partitioned_site) = (Availability::Unreachable, None);
             for attachment in self.presence.get_attachments(member) {
                 let Some(peer) = self.peers.by_node.get(&attachment.node) else {
                     availability = availability.max(attachment.availability);
                     continue;
                 };
-                availability = availability.max(attachment.get_availability(peer.state.is_up));
+                let is_up = peer.state.is_up || self.presence.is_paused(attachment.node);
+                availability = availability.max(attachment.get_availability(is_up));
                 if peer.scope == Some(Scope::Mesh) {
                     insert_sorted(&mut destinations.mesh_peers, attachment.node);
                 } else {
                     insert_sorted(&mut destinations.remote_sites, peer.site);
-                    is_partitioned |= attachment.availability.can_hear()
+                    if attachment.availability.can_hear()
                         && !peer.state.is_up
                         && !self.presence.starting_trunks.contains_key(&attachment.node)
-                        && !self.peers.is_site_up(peer.site);
+                        && !self.peers.is_site_up(peer.site)
+                    {
+                        partitioned_site = Some(peer.site.0);
+                    }
                 }
             }
             if availability > Availability::Unreachable {
                 audience.reachable_members.push((member, availability));
-            } else if is_partitioned && let Some(user) = snapshot.users.get(&member) {
+            } else if (partitioned_site.is_some() || !unknown_sites.is_empty())
+                && let Some(user) = snapshot.users.get(&member)
+            {
                 let ids = channel.patches.iter().map(|link| link.channel).chain([channel.id]);
                 let mut channels = ids.filter_map(|id| snapshot.channels.get(&id));
-                audience.is_partitioned |= channels.any(|channel| !user.is_monitoring(channel));
+                if channels.any(|channel| !user.is_monitoring(channel)) {
+                    audience.partitioned_sites.extend(partitioned_site);
+                    let sites = unknown_sites
+                        .iter()
+                        .filter(|site| user.site.is_none_or(|home| home == **site));
+                    audience.unknown_sites.extend(sites.map(|site| site.0));
+                }
             }
         }
         destinations.remote_sites.retain(|site| Some(*site) != self.peers.own_site);

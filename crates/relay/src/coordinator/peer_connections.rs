@@ -237,6 +237,8 @@ impl Coordinator {
             tracing::debug!(%node, is_up = state.is_up, "trunk state changed");
             let previous_change = std::mem::replace(&mut peer.state_since, now);
 
+            let silent_since = state.silent_since.filter(|_| peer.scope == Some(Scope::Mesh));
+            self.presence.record_silence(now, node, silent_since);
             let has_healed = state.is_up
                 && now
                     - peer.connection.as_ref().map_or(previous_change, |connection| {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use quayvox_protocol::access::{MemberHeadset, get_device_tag};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::{Availability, Presence, TrunkMessage};
-use quayvox_routing::{NodeId, UserId};
+use quayvox_routing::{NodeId, SiteId, UserId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -20,6 +20,8 @@ use super::sessions::AttachedSession;
 use super::timers::Timer;
 
 const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The users of a relay of this site stay present for this long after its last datagram.
+const PAUSE_TIMEOUT: Duration = Duration::from_millis(700);
 const MESH_BATCH_DELAY: Duration = Duration::from_millis(2);
 const SITE_BATCH_DELAY: Duration = Duration::from_millis(100);
 const SITE_BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(6);
@@ -103,14 +105,38 @@ pub(super) struct PresenceTable {
     announcements: [Announcement; 2],
     /// The peers whose presence preceded their first heartbeats, and when that becomes a partition.
     pub starting_trunks: BTreeMap<NodeId, LocalTime>,
+    /// The relays of this site that may only have paused, and when their users become unreachable.
+    paused_peers: BTreeMap<NodeId, LocalTime>,
+    has_had_session: bool,
+    /// From the first session until this time, reports wait for the presence of other sites.
+    pub start_deadline: Option<LocalTime>,
 }
 
 impl PresenceTable {
-    /// Returns whether a trunk has failed to come up in time.
+    pub fn record_silence(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        silent_since: Option<LocalTime>,
+    ) {
+        let deadline = silent_since.map(|time| time + PAUSE_TIMEOUT).filter(|time| now < *time);
+        self.paused_peers.remove(&node);
+        self.paused_peers.extend(deadline.map(|time| (node, time)));
+    }
+
+    pub fn is_paused(&self, node: NodeId) -> bool {
+        self.paused_peers.contains_key(&node)
+    }
+
+    /// Returns whether a trunk has failed to come up, or to return, in time, or `start_deadline` has passed.
     pub fn expire_starting_trunks(&mut self, now: LocalTime, peers: &Peers) -> bool {
         let is_down = |node: &NodeId| peers.by_node.get(node).is_some_and(|peer| !peer.state.is_up);
         self.starting_trunks.retain(|node, _| is_down(node));
-        self.starting_trunks.extract_if(.., |_, deadline| *deadline <= now).count() > 0
+        let is_expired = |_: &NodeId, deadline: &mut LocalTime| *deadline <= now;
+        let expired = self.starting_trunks.extract_if(.., is_expired);
+        expired.chain(self.paused_peers.extract_if(.., is_expired)).count()
+            + usize::from(self.start_deadline.take_if(|deadline| *deadline <= now).is_some())
+            > 0
     }
 
     pub fn get_attachments(&self, user: UserId) -> &[Attachment] {
@@ -156,6 +182,9 @@ impl Coordinator {
             }
         }
         self.activate_spare(now);
+        if !std::mem::replace(&mut self.presence.has_had_session, true) {
+            self.presence.start_deadline = Some(now + FIRST_HEARTBEAT_TIMEOUT);
+        }
         let state = availability.zip(Some(headsets));
         self.record_attachment(now, user, self.config.node, state, true);
         self.presence.announcements[Scope::Mesh as usize].dirty_users.insert(user);
@@ -185,6 +214,9 @@ impl Coordinator {
                 let headsets = collect_headsets(presence, user);
                 let state = availability.zip(Some(headsets));
                 self.record_attachment(now, user, node, state, is_on_site);
+            }
+            if !(had_presence || is_on_site) {
+                self.defer_all_channels(now);
             }
         }
     }
@@ -247,6 +279,18 @@ impl Coordinator {
         dirty_users.extend(users.keys());
         self.timers.schedule(Timer::SitePresence, now + SITE_BATCH_DELAY);
         self.defer_all_channels(now);
+    }
+
+    /// Returns the other sites whose users this relay does not know yet.
+    pub(super) fn collect_unknown_sites(&self) -> BTreeSet<SiteId> {
+        let peers = self.peers.by_node.iter().filter(|(_, peer)| peer.scope == Some(Scope::Remote));
+        let mut sites = BTreeSet::from_iter(peers.clone().map(|(_, peer)| peer.site));
+        for (node, peer) in peers.filter(|(_, peer)| peer.has_presence) {
+            if peer.state.is_up || !self.presence.starting_trunks.contains_key(node) {
+                sites.remove(&peer.site);
+            }
+        }
+        sites
     }
 
     /// Sends the changes since the last call to the subscribers in `scope`.
@@ -320,8 +364,9 @@ impl Coordinator {
                 return Some((attachment, attachment.availability));
             }
             let peer = self.peers.by_node.get(&attachment.node)?;
+            let is_up = peer.state.is_up || self.presence.is_paused(attachment.node);
             (scope.is_none_or(|scope| scope == Scope::Remote && peer.scope == Some(Scope::Mesh)))
-                .then_some((attachment, attachment.get_availability(peer.state.is_up)))
+                .then_some((attachment, attachment.get_availability(is_up)))
         })
     }
 }

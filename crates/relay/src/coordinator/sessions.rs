@@ -72,6 +72,8 @@ pub(super) struct Sessions {
     /// When to send a whole view, if the last update is still not applied.
     pub view_deadlines: BTreeMap<ConnectionId, LocalTime>,
     pub timed_out: TimedOutSessions,
+    /// When a session of each user last became unreachable.
+    pub contact_loss_times: BTreeMap<UserId, LocalTime>,
     /// See `Attached::selection_serial`.
     selection_serials: BTreeMap<(UserId, HeadsetId), u32>,
 }
@@ -84,6 +86,7 @@ impl Sessions {
             indices: vec![Slab::new(); worker_count],
             view_deadlines: BTreeMap::new(),
             timed_out: TimedOutSessions::new(),
+            contact_loss_times: BTreeMap::new(),
             selection_serials: BTreeMap::new(),
         }
     }
@@ -447,6 +450,9 @@ impl Coordinator {
             && state.applied >= session.sent_view.as_ref().map(|view| view.revision)
         {
             self.sessions.view_deadlines.remove(&connection);
+        }
+        if previous.is_reachable && !state.is_reachable {
+            self.sessions.contact_loss_times.insert(user, now);
         }
         if state.is_reachable != previous.is_reachable
             || state.has_received_datagram != previous.has_received_datagram

@@ -2,9 +2,11 @@
 //! which a control node that starts later must know when it judges whether a change is in effect.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use quayvox_protocol::access::get_device_tag;
 use quayvox_protocol::distribution::{RelayToControl, SessionReport, SessionReports};
+use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::Availability;
 use quayvox_routing::UserId;
@@ -14,7 +16,19 @@ use super::Coordinator;
 /// By the acting user and the device tag, with which presence shows a headset's return.
 pub(super) type TimedOutSessions = BTreeMap<(UserId, u8), SessionReport>;
 
+/// After this long without contact, a user more likely has ended the shift without a power-off.
+const LOST_CONTACT_LIFETIME: Duration = Duration::from_secs(300);
+
 impl Coordinator {
+    /// Returns whether a headset of `user` has lately become unreachable without ending its session.
+    pub(super) fn has_lost_contact(&self, now: LocalTime, user: UserId) -> bool {
+        let lost_at = self.sessions.contact_loss_times.get(&user);
+        lost_at.is_some_and(|time| now - *time < LOST_CONTACT_LIFETIME)
+            && (self.sessions.timed_out.range((user, 0)..=(user, u8::MAX)).next().is_some()
+                || (self.sessions.iter_connections(user))
+                    .any(|id| !self.sessions.by_connection[&id].state.is_reachable))
+    }
+
     pub(super) fn record_session_timeout(&mut self, connection: ConnectionId) {
         let Some(session) = self.sessions.by_connection.get(&connection) else { return };
         let user = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&session.user));

@@ -183,6 +183,7 @@ impl Trunk {
         let Heartbeat { revision, is_current, accepts_ingress, .. } = self.heartbeat;
         TrunkState {
             is_up: self.is_up(),
+            silent_since: (!self.detector.is_receiving()).then_some(self.detector.last_received),
             detour: self.get_detour(),
             revision: revision.map(Into::into),
             readiness: Readiness { is_current, accepts_ingress },

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use quayvox_routing::operation::{AnswerCall, StartCall};
-use quayvox_routing::{Applied, Change, ChannelId, Operation, User};
+use quayvox_routing::operation::{AnswerCall, StartCall, UpdateUser};
+use quayvox_routing::{Applied, Change, ChannelId, Operation, User, fold_reference};
 
 use crate::State;
 use crate::state::headset_commands::ACTOR_PREFIX;
@@ -76,13 +76,24 @@ pub fn follow_continuations(state: &State, user: &User, id: ChannelId) -> Channe
 
 /// Returns whether a personal headset requested the latest start or answer of a call by `user`.
 fn has_joined_on_own_headset(state: &State, user: &User) -> bool {
-    let mut records = state.audit.iter().rev().take(MAX_SEARCHED_RECORD_COUNT);
-    let record = records.find(|record| {
-        matches!(
-            &record.delta.decode_change().unwrap_or_default().operations[..],
-            [Operation::StartCall(StartCall { caller: name, .. }) | Operation::AnswerCall(AnswerCall { user: name })]
-                if **name == *user.name
-        )
-    });
-    record.is_some_and(|record| record.actor.strip_prefix(ACTOR_PREFIX) == Some(&user.name))
+    let mut folded_name = fold_reference(&user.name);
+    for record in state.audit.iter().rev().take(MAX_SEARCHED_RECORD_COUNT) {
+        let operations = record.delta.decode_change().unwrap_or_default().operations;
+        if let [
+            Operation::StartCall(StartCall { caller: name, .. })
+            | Operation::AnswerCall(AnswerCall { user: name }),
+        ] = &operations[..]
+            && fold_reference(name) == folded_name
+        {
+            return record.actor.strip_prefix(ACTOR_PREFIX) == Some(name);
+        }
+        for operation in operations.iter().rev() {
+            if let Operation::UpdateUser(UpdateUser { user, name: Some(name), .. }) = operation
+                && fold_reference(name) == folded_name
+            {
+                folded_name = fold_reference(user);
+            }
+        }
+    }
+    false
 }

@@ -99,6 +99,8 @@ pub(super) struct SupervisedChannel {
     reported_users: BTreeSet<UserId>,
     /// `reported_users` and the view's speakers; `None` before the first report.
     listed_users: Option<BTreeSet<UserId>>,
+    /// A change has put this headset into the channel, and no report has followed.
+    pub is_newly_joined: bool,
     used_at: LocalTime,
     is_over_limit: bool,
 }
@@ -335,6 +337,12 @@ impl SupervisedChannel {
         let joined_at = channel.get_speak_right(own.user).map(|right| right.speak_since);
         let is_current = revision > self.report_revision
             && revision.map(|revision| revision.version) >= joined_at;
+        let is_newly_joined = std::mem::take(&mut self.is_newly_joined);
+        let is_new = |user: &UserId| {
+            *user != own.user && (is_newly_joined || is_current && !self.is_reported(*user))
+        };
+        let lost_users =
+            Vec::from_iter(report.lost_members.iter().copied().map(UserId).filter(is_new));
         if revision >= self.report_revision {
             self.report_revision = revision;
             self.reported_users.clear();
@@ -384,7 +392,7 @@ impl SupervisedChannel {
         if !self.sends_records() {
             return;
         }
-        for &user in &self.present_users {
+        for &user in self.present_users.iter().chain(&lost_users) {
             let is_known =
                 |member: &Member| member.user == user && member.role != MemberRole::Departed;
             if user != own.user
@@ -400,7 +408,8 @@ impl SupervisedChannel {
             }
         }
         for member in &mut self.members {
-            member.was_present |= is_current && report.is_present(member.user.0);
+            member.was_present |=
+                is_current && report.is_present(member.user.0) || lost_users.contains(&member.user);
         }
     }
 

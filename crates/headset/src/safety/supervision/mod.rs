@@ -155,8 +155,10 @@ impl Supervision {
         let get_own_state = self.bind_own_state(view);
         let mut previous = std::mem::take(&mut self.channels);
         for slice in view.channels.iter().filter(|channel| channel.safety_critical) {
-            self.is_ping_urgent |= !previous.contains_key(&slice.id);
+            let is_new = !previous.contains_key(&slice.id);
+            self.is_ping_urgent |= is_new;
             let mut channel = previous.remove(&slice.id).unwrap_or_default();
+            channel.is_newly_joined |= is_new && self.view.is_some();
             channel.apply_view(now, slice, get_own_state(slice.id));
             for record in self.restored_members.iter().filter(|record| record.channel == slice.id.0)
             {

@@ -199,7 +199,8 @@ impl Headset {
 
     /// Acknowledges each open alert of `alert`'s sender, for all recipients. Only a dispatcher may.
     pub fn acknowledge_alert(&mut self, now: LocalTime, alert: AlertId) {
-        if self.get_routes().is_some_and(|view| view.user.dispatcher) {
+        // An alert can precede the first view. The relay checks the right too.
+        if self.get_routes().is_none_or(|view| view.user.dispatcher) {
             self.emergencies.acknowledge_alert(now, alert);
             self.offer_alerts(now);
         }

@@ -395,6 +395,9 @@ impl Headset {
     }
 
     pub(crate) fn offer_alerts(&mut self, now: LocalTime) {
+        if self.get_routes().is_some_and(|view| !view.user.dispatcher) {
+            self.emergencies.cancel_acknowledgements();
+        }
         let mut has_sent = false;
         let user = self.emergencies.get_user();
         self.emergencies.handle_timeout(now, |mut message| {

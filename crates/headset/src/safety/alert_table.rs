@@ -140,11 +140,16 @@ impl Emergencies {
         }
     }
 
+    /// Stops repeating the acknowledgements that no relay has answered.
+    pub fn cancel_acknowledgements(&mut self) {
+        for entry in self.entries.values_mut().filter(|entry| entry.alert.is_open()) {
+            self.has_unstored_change |= std::mem::take(&mut entry.is_acknowledging);
+        }
+    }
+
     pub fn discard_received_alerts(&mut self) {
         // The relay would record an unanswered acknowledgement in the next holder's name.
-        self.entries
-            .values_mut()
-            .for_each(|entry| entry.is_acknowledging &= !entry.alert.is_open());
+        self.cancel_acknowledgements();
         self.has_unstored_change |= !self.entries.is_empty();
         let is_kept = |entry: &Entry| entry.is_stored(self.user);
         self.entries.retain(|_, entry| is_kept(entry));

@@ -185,3 +185,53 @@ fn a_visitors_emergency_has_the_discovered_site() {
         site
     );
 }
+
+#[test]
+fn an_acknowledgement_before_the_first_view_applies_only_for_a_dispatcher() {
+    for index in [DISPATCHER, LISTENER] {
+        let mut testbed = start_testbed();
+        raise_emergency(&mut testbed, 1000);
+        let old_disks = testbed.relay_disks.clone();
+        testbed.apply_change([
+            Operation::mute_user("user-0"),
+            Operation::mute_user(&format!("user-{index}")),
+        ]);
+        testbed.advance_millis(500);
+        testbed.is_control_up = false;
+        for (relay_index, mut disk) in old_disks.into_iter().enumerate() {
+            testbed.kill_relay(relay_index);
+            disk.is_current = false;
+            testbed.start_relay_on_disk(relay_index, disk);
+        }
+        testbed.advance_millis(5000);
+        testbed.restart_client(index);
+        let alert = (0..10_000).find_map(|_| {
+            testbed.advance_millis(1);
+            testbed.clients[index].engine.get_status(testbed.now).alerts.pop()
+        });
+        assert!(testbed.clients[index].engine.get_routes().is_none());
+        testbed.clients[index].engine.acknowledge_alert(testbed.now, alert.unwrap().id);
+        testbed.is_control_up = true;
+        testbed.advance_millis(5000);
+        let (user, dispatcher) = ("user-1".into(), Some(true));
+        testbed.apply_change([UpdateUser { user, dispatcher, ..Default::default() }.into()]);
+        testbed.advance_millis(2000);
+        let alerts = testbed.clients[TALKER].engine.get_status(testbed.now).alerts;
+        assert_eq!(alerts.is_empty(), index == DISPATCHER);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn the_age_of_an_undelivered_alert_includes_the_time_in_which_its_sender_was_off() {
+    let mut testbed = start_testbed();
+    testbed.set_link_state(TALKER, LinkState::Down);
+    raise_emergency(&mut testbed, 100);
+    let stored_state = testbed.clients[TALKER].stored_state.clone();
+    testbed.advance_millis(10_000);
+    testbed.clients[TALKER].stored_state = stored_state;
+    testbed.restart_client(TALKER);
+    testbed.advance_millis(2000);
+    let age_ms = testbed.clients[DISPATCHER].engine.get_status(testbed.now).alerts[0].age_ms;
+    assert!(age_ms >= 11_000, "known issue: age_ms is {age_ms}, 12100 ms after the press");
+}

@@ -14,3 +14,5 @@ looked healthy.
 leader's term. It needs a majority, and rules version 3.
 
 **Tests.** `relay_that_holds_a_fork_gets_a_new_lineage_to_follow`; its mock relay now reports its hash, as a real one does.
+`a_relay_with_a_forked_version_applies_later_changes_and_still_reports_the_fork` required the relay's flag to stay; it now requires the
+new lineage, which clears that flag, and the loss record.

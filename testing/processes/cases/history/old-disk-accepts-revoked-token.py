@@ -1,6 +1,7 @@
 """A control node on an old disk accepts a revoked token. --case empty|old is the relay's disk;
---control leaves that disk current."""
+--control leaves that disk current. With --site, the second relay starts on an old disk too."""
 
+import sys
 import time
 
 from cluster_fixture import run_scenario
@@ -15,6 +16,7 @@ def run_test(cluster, is_control):
     control, relay = cluster.controls[0], cluster.relays[0]
     time.sleep(1)
     control.save_disk("old"), relay.save_disk("old")
+    cluster.relays[1].save_disk("old")
     require_ctl(cluster, "token", "revoke", "former")
     time.sleep(2)
     assert cluster.send_request(control, "/v1/alerts", token=token)[0] == 401
@@ -23,6 +25,8 @@ def run_test(cluster, is_control):
         control.start_process("old"),
         relay.start_process("rebooted" if is_control else get_case("empty")),
     )
+    if "--site" in sys.argv:
+        cluster.relays[1].start_process("old")
     time.sleep(7)
     anna.send_command("emergency")
     time.sleep(3)

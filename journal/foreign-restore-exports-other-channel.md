@@ -10,7 +10,10 @@ time is a hole, with a warning.
 An independent test of this fix found the converse: speech after that restore was misattributed once this cluster's backup was restored.
 Those lineages are dropped too.
 
-**Cost.** Those recordings can be read again only after a backup of this cluster is restored. A restore that 0.2.0 applied has no mark.
-The case with `--require-speech` is an expected failure: a state holds one audit log, and that needs two.
+That left the earlier speech unreadable. The state now also keeps the routes and audit log that such a restore replaces. A query that ends
+before the restore uses them, if they have its channel or both of its users.
+
+**Cost.** Each checkpoint repeats up to 32 MiB of replaced logs, and each such query decodes one. Backups omit them. An interval that spans
+the restore has a hole before it. Speech under the other cluster's routes is a hole once an own backup is restored. A restore that 0.2.0 applied has no mark.
 
 **Test.** `evidence/foreign-restore-exports-other-channel` in `testing/processes`.

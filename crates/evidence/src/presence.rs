@@ -36,6 +36,34 @@ pub fn is_locked_out(coverage: &[Coverage], user: u32, time_ms: i64) -> bool {
     heard.map(|(record, _)| record.is_locked).min() == Some(true)
 }
 
+/// Returns each user whom only one of `relays` heard when its records ended, with the part of `interval`
+/// until they resume or any relay hears the user. A site whose records have all ended has none.
+pub fn find_single_relay_gaps(
+    coverage: &[Coverage],
+    relays: &[u32],
+    interval: &Interval,
+) -> Vec<(u32, Interval)> {
+    let own = coverage.iter().filter(|coverage| relays.contains(&coverage.relay));
+    let mut gaps = Vec::new();
+    for ended in own.clone().filter(|coverage| coverage.until_ms < interval.end) {
+        let start_ms = ended.until_ms;
+        if !own.clone().any(|other| (other.from_ms..other.until_ms).contains(&start_ms)) {
+            continue;
+        }
+        let later =
+            own.clone().filter(|next| next.relay == ended.relay && next.until_ms > start_ms);
+        let resumed_ms = later.map(|next| next.from_ms).min().unwrap_or(i64::MAX);
+        let mut heard = Vec::from_iter(coverage.iter().flat_map(collect_presence));
+        heard.retain(|(record, held)| record.is_reachable && held.end > start_ms);
+        for user in collect_heard_users(ended, &(start_ms - 1..start_ms)) {
+            let held = heard.iter().filter(|(record, _)| record.user == user);
+            let end_ms = held.map(|(_, held)| held.start).fold(resumed_ms, i64::min);
+            gaps.extend(intersect_intervals(&(start_ms..end_ms), interval).map(|gap| (user, gap)));
+        }
+    }
+    gaps
+}
+
 /// Returns the parts of `interval` in which some site may have heard a headset with no record of it.
 /// `sites` has the relays of each site.
 pub fn find_presence_holes(

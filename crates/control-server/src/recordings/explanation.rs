@@ -36,12 +36,13 @@ impl PairEvidence {
     /// `logged` is the audit log's snapshot at `time_ms`.
     pub async fn fetch_records(
         recorders: &RecorderClient,
+        topology: &quayvox_routing::Topology,
         state: &NodeState,
         logged: &Snapshot,
         users: [UserId; 2],
         time_ms: i64,
     ) -> HttpResult<Self> {
-        let (ids, topology) = (users.map(|id| logged.get_acting_user(id)), state.get_topology());
+        let ids = users.map(|id| logged.get_acting_user(id));
         let fetch_window = async |snapshot: &Snapshot| {
             let window =
                 block_in_place(|| RouteWindow::from_audit_log(state, snapshot, ids, time_ms));

@@ -101,6 +101,13 @@ fn find_replaced_history(state: &NodeState, foreign: Revision) -> Option<(Range<
     (!is_trimmed).then_some((foreign.lineage.0..next.lineage.0, foreign_ms..next_ms))
 }
 
+/// Returns the state whose audit log has `time_ms`, if another cluster's backup has since replaced it.
+pub fn find_displaced_state(state: &NodeState, time_ms: i64) -> Option<Arc<NodeState>> {
+    let replicated = state.decode_displaced_state(time_ms)?;
+    let displaced = NodeState { replicated, snapshot_cache: Default::default(), ..state.clone() };
+    find_dated_revision(&displaced, time_ms).map(|_| displaced.into())
+}
+
 /// Drops the records whose ids denote other channels and users in the present audit log.
 pub fn drop_foreign_records(state: &NodeState, interval: &Interval, answers: &mut Answers) {
     let restores = state.snapshot.recovery.replaced_revisions.keys().copied();
@@ -121,7 +128,8 @@ pub fn drop_foreign_records(state: &NodeState, interval: &Interval, answers: &mu
         answers.warnings.extend(intersect_intervals(&times, interval).map(|_| {
             format!(
                 "Version {} restored another cluster's backup. Some of these recordings can be read \
-                 only after a backup with the audit log of their time is restored.",
+                 only in an interval that ends before it, or after a backup with the audit log of \
+                 their time is restored.",
                 revision.version
             )
         }));

@@ -238,9 +238,16 @@ impl Incident {
                 let gaps = find_uncovered(&self.answers.evidence.coverage, relay.id.0, interval);
                 relay_gaps.entry(&relay.name).or_default().extend(gaps);
             }
+            let coverage = &self.answers.evidence.coverage;
             for (site, relays) in collect_site_relays(&self.state, &snapshot.topology) {
                 let text = format!("The recording lacks any speech from {site}.");
-                let intervals = find_site_holes(&self.answers.evidence.coverage, &relays, interval);
+                let intervals = find_site_holes(coverage, &relays, interval);
+                for (user, gap) in find_single_relay_gaps(coverage, &relays, interval) {
+                    let name = self.get_user_name(user, gap.start);
+                    let text =
+                        format!("The recording lacks the only relay that heard {name}'s headset.");
+                    holes.entry(text).or_default().extend(subtract_intervals(&gap, &intervals));
+                }
                 holes.entry(text).or_default().extend(intervals);
             }
         }

@@ -12,7 +12,9 @@ use crate::analysis::explanation::{RouteExplanation, explain_route};
 use crate::analysis::name_history::find_user_history;
 use crate::recordings::explanation::PairEvidence;
 use crate::recordings::narrator::parse_utc_offset;
-use crate::recordings::route_history::{find_dated_revision, has_undated_end, iter_transitions};
+use crate::recordings::route_history::{
+    find_dated_revision, find_displaced_state, has_undated_end, iter_transitions,
+};
 
 const LISTED_CHANGE_COUNT: usize = 5;
 
@@ -27,7 +29,14 @@ async fn get_explanation(
     caller: Caller,
     Query(query): Query<ExplainQuery>,
 ) -> JsonResult<Explanation> {
-    let state = caller.read_state().await?;
+    let present = caller.read_state().await?;
+    let displaced = block_in_place(|| {
+        let displaced = find_displaced_state(&present, query.at?.as_millisecond())?;
+        let snapshot = find_snapshot_at(&displaced, query.at?, query.at?).ok()?;
+        snapshot.find_user(&query.talker).and(snapshot.find_user(&query.listener))?;
+        Some(displaced)
+    });
+    let state = displaced.unwrap_or(present.clone());
     let utc_offset = parse_utc_offset(query.utc_offset_s)?;
     let snapshot = block_in_place(|| match query.at {
         Some(time) => find_snapshot_at(&state, time, caller.server.control.get_time()),
@@ -40,6 +49,7 @@ async fn get_explanation(
     if let (Some(time), [Some(talker), Some(listener)]) = (query.at, users) {
         let evidence = PairEvidence::fetch_records(
             &caller.server.recorders,
+            present.get_topology(),
             &state,
             &snapshot,
             [talker, listener],

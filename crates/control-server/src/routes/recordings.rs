@@ -17,7 +17,7 @@ use super::prelude::*;
 use super::to_timestamp;
 use crate::recordings::archive::{write_archive, write_mix};
 use crate::recordings::narrator::{collect_incomplete_sites, parse_utc_offset};
-use crate::recordings::route_history::{RouteHistory, drop_foreign_records};
+use crate::recordings::route_history::{RouteHistory, drop_foreign_records, find_displaced_state};
 use crate::recordings::timeline::{Incident, build_query};
 
 const MAX_DURATION_HOURS: i64 = 2;
@@ -117,9 +117,16 @@ async fn fetch_incident(
     let get_time_ms = || caller.server.control.get_time().as_millisecond();
     let (interval, utc_offset) =
         (parse_interval(query, get_time_ms())?, parse_utc_offset(query.utc_offset_s)?);
-    let state = caller.read_state().await?;
-    let mut history =
-        block_in_place(|| RouteHistory::from_audit_log(&state, &query.channel, &interval));
+    let present = caller.read_state().await?;
+    let (state, mut history) = block_in_place(|| {
+        let read_history = |state: std::sync::Arc<NodeState>| {
+            let history = RouteHistory::from_audit_log(&state, &query.channel, &interval);
+            (state, history)
+        };
+        (find_displaced_state(&present, interval.end).map(read_history))
+            .filter(|(_, history)| history.iter_channels().next().is_some())
+            .unwrap_or_else(|| read_history(present.clone()))
+    });
     let current = state.snapshot.find_channel(&query.channel);
     if history.iter_channels().next().is_none() {
         return Err(HttpError::new(
@@ -135,7 +142,7 @@ async fn fetch_incident(
             return Err(HttpError::new(ErrorCode::Forbidden, message));
         }
     }
-    let topology = &state.snapshot.topology;
+    let topology = &present.snapshot.topology;
     if topology.iter_nodes(Role::Recorder).next().is_none() {
         let message = "the cluster has no recorder; add one with `ctl node add --role recorder`";
         return Err(HttpError::invalid(message));

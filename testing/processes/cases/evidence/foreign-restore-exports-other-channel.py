@@ -1,13 +1,12 @@
-"""After the restore of another cluster's backup, an export must not return the speech of a
-different channel.
+"""After the restore of another cluster's backup, an export must return the earlier speech of its
+own channel, and of no other.
 
---control restores this cluster's own backup. --require-speech accepts no marked hole."""
+--control restores this cluster's own backup."""
 
 import shutil
-import sys
 import time
 
-from recording_cluster import find_tone_intervals, run_scenario
+from recording_cluster import find_tone_intervals, format_time, run_scenario
 
 
 def export_after_restore(cluster, is_control):
@@ -23,6 +22,7 @@ def export_after_restore(cluster, is_control):
     for name in ("Crane 4", "Crane 5"):
         cluster.apply_operations({"op": "add_channel", "name": name, "recorded": True})
     cluster.add_user("Anna", "Crane 4")
+    cluster.add_user("Bo", "Crane 4")
     cluster.run_ctl("backup", "--output", "own.backup")
     anna = cluster.start_headset("Anna", 700, ["--talk", "ptt"])
     time.sleep(3)
@@ -37,8 +37,11 @@ def export_after_restore(cluster, is_control):
     if export_burst("Crane 5")[0]:
         return "Anna spoke only in Crane 4, but the export of Crane 5 has her tone"
     tones, holes = export_burst("Crane 4")
-    if not tones and (not holes or "--require-speech" in sys.argv):
+    if not tones:
         return f"the export of Crane 4 lacks Anna's burst, with the holes {holes}"
+    explanation = cluster.print_ctl("explain", "Anna", "Bo", "--at", format_time(pressed_at + 1))
+    if "In Crane 4, Bo's headset sent no receipt" not in explanation.stdout:
+        return "explain lacks Anna's burst"
     cluster.print_ctl("restore", "own.backup", "--confirm")
     return not export_burst("Crane 4")[0] and "this cluster's backup does not bring the burst back"
 

@@ -171,6 +171,7 @@ fn find_snapshot_at(state: &NodeState, time: Timestamp, now: Timestamp) -> HttpR
     let recovered = iter_transitions(state, dated.unwrap_or_default())
         .take_while(|next| next.time_ms <= time_ms);
     (recovered.last().map(|last| last.revision).or(dated))
+        .map(|revision| state.audit.find_committed_revision(revision, time_ms))
         .and_then(|revision| state.snapshot_cache.rebuild_snapshot(state, revision))
         .ok_or_else(|| {
             HttpError::invalid(format!("the audit log has no change at or before {time}"))

@@ -10,8 +10,8 @@ use super::plan::estimate_collision_loss;
 
 /// The uplink loss, beyond that of the downlink, that shows collisions.
 const MIN_EXCESS_LOSS: f32 = 0.05;
-/// About two standard deviations of one datagram's loss, at a loss of 5%.
-const SAMPLE_ERROR: f32 = 0.5;
+/// Over four standard deviations of one datagram's loss at 5%, because each report repeats the test.
+const SAMPLE_ERROR: f32 = 1.0;
 const MIN_SAMPLE_COUNT: f32 = 15.0;
 /// A talker has too few downlink samples to show a lower loss.
 const MIN_DOWNLINK_LOSS: f32 = 0.04;
@@ -49,5 +49,36 @@ impl CollisionDetector {
 
     pub(super) fn is_colliding(&self, now: LocalTime) -> bool {
         now - self.detected_at < HOLD_TIME && self.estimate_excess_loss() > MIN_EXCESS_LOSS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// Returns how many of 1,000 links with these uplink and downlink losses ever count as colliding.
+    fn count_detections(losses: [f64; 2]) -> usize {
+        let (mut rng, now) = (SmallRng::seed_from_u64(1), LocalTime::MIN_START + HOLD_TIME);
+        let is_detected = |_: &u32| {
+            let mut detector = CollisionDetector::default();
+            (0..100).any(|_| {
+                let counts = losses.map(|loss| {
+                    let lost = (0..4).filter(|_| rng.random_bool(loss)).count() as u32;
+                    DatagramCounts { lost, expected: 4 }
+                });
+                detector.record_counts(now, counts);
+                detector.is_colliding(now)
+            })
+        };
+        (0..1000).filter(is_detected).count()
+    }
+
+    #[test]
+    fn random_loss_is_seldom_taken_for_collisions() {
+        let [false_count, true_count] = [[0.05, 0.05], [0.3, 0.05]].map(count_detections);
+        assert!(false_count <= 1 && true_count >= 990, "{false_count} and {true_count}");
     }
 }

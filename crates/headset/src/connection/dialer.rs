@@ -215,9 +215,15 @@ impl Connections {
             .find(|relay| self.search.is_available(now, relay.id))
     }
 
-    /// Tries a relay whose drain may have ended while the headset had no session.
+    /// Tries a relay whose drain may have ended while the headset had no session. While nothing else
+    /// answers, it is tried again after a refusal, because it serves once it has no replacement.
     fn connect_draining_relay(&mut self, now: LocalTime, outputs: &mut Outputs) {
-        if let Some(relay) = self.find_available_relay(now).filter(|relay| relay.draining) {
+        let relay = self.find_available_relay(now).or_else(|| {
+            self.search.poll_timeout(now).filter(|_| !self.has_live_session(now))?;
+            let mut relays = self.sites.rank_all_relays().into_iter();
+            relays.find(|relay| relay.draining && self.search.has_replied(now, relay.id))
+        });
+        if let Some(relay) = relay.filter(|relay| relay.draining) {
             self.connect_relay(now, relay.id, false, outputs);
         }
     }

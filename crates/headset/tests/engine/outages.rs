@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quayvox_routing::operation::UpdateNode;
 use quayvox_routing::{Operation, SiteId};
 
 use crate::testbed::*;
@@ -48,4 +49,29 @@ fn the_frames_before_a_rejoin_at_another_site_do_not_count_as_missed() {
         let missed_count = testbed.clients[LISTENER].engine.get_counters().missed_frame_count;
         assert!(missed_count <= 5, "missed {missed_count} frames in an absence of {absence_ms} ms");
     }
+}
+
+#[test]
+fn a_drained_relay_serves_only_while_no_other_relay_runs() {
+    let mut testbed = Testbed::start(2);
+    let (node, draining) = ("Relay(0)".into(), Some(true));
+    testbed.apply_change([UpdateNode { node, draining, ..UpdateNode::default() }.into()]);
+    testbed.advance_millis(10_000);
+    let count_sessions =
+        |testbed: &Testbed| testbed.relays[0].as_ref().unwrap().get_status().session_count;
+    assert_eq!(count_sessions(&testbed), 0);
+    testbed.is_control_up = false;
+    (1..4).for_each(|index| testbed.kill_relay(index));
+    testbed.clients[LISTENER].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(2000);
+    assert_eq!(testbed.clients[TALKER].engine.get_status(testbed.now).alerts.len(), 1);
+    testbed.advance_millis(20_000);
+    testbed.clear_events();
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(10_000);
+    testbed.is_control_up = true;
+    testbed.start_relay(1);
+    testbed.finish_burst(15_000);
+    assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+    assert_eq!(count_sessions(&testbed), 0);
 }

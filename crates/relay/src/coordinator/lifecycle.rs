@@ -100,6 +100,15 @@ impl Lifecycle {
 }
 
 impl Coordinator {
+    /// A drained relay serves headsets while it reaches no replacement, since an undrain needs a majority.
+    pub(super) fn refuses_headsets(&self) -> bool {
+        let lifecycle = &self.lifecycle;
+        lifecycle.is_draining
+            && (lifecycle.is_stopping
+                || lifecycle.is_removed()
+                || self.peers.by_node.values().any(Peer::is_healthy))
+    }
+
     /// The next health report carries `hashes` to the control nodes, which pass them to browsers.
     pub fn set_gateway_certificate_hashes(&mut self, hashes: Vec<bytes::Bytes>) {
         self.reports.gateway_certificate_hashes = hashes;

@@ -204,7 +204,7 @@ impl Coordinator {
             || attach.needs_current_relay && !self.replica.is_current()
         {
             return Err(RefusalReason::Unavailable);
-        } else if self.lifecycle.is_draining() {
+        } else if self.refuses_headsets() {
             return Err(RefusalReason::Draining);
         } else if self.sessions.by_connection.len() >= MAX_SESSION_COUNT {
             return Err(RefusalReason::Overloaded);
@@ -283,6 +283,9 @@ impl Coordinator {
         self.update_local_presence(now, user);
         self.synchronize_session(now, connection);
         self.recorders.send_status(now, connection);
+        if self.lifecycle.is_draining() {
+            self.send_to_headset(connection, RelayMessage::Drain(()));
+        }
         self.alerts.invalidate_deliveries();
         self.report_session(now, user, headset);
         Ok(())

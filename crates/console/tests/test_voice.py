@@ -10,6 +10,7 @@ from subprocess import CalledProcessError
 from urllib.error import HTTPError
 
 import pytest
+from conftest import is_cluster_healthy
 from console_page import PHONE, Console, get_center
 from faults import block_udp
 from local_cluster import pause_processes, wait_until
@@ -44,6 +45,7 @@ def sound(cluster):
 
 @pytest.fixture(scope="module")
 def voice_browser(cluster, browser, sound):
+    wait_until(lambda: is_cluster_healthy(cluster))
     environment = sound.get_environment(BROWSER)
     with launch_voice_browser(browser.browser_type, cluster, environment) as voice_browser:
         yield voice_browser

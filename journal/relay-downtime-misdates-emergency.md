@@ -10,6 +10,9 @@
 20 s, and only if the alert was unlogged and no holder has stated a greater age. The wait is needed because the log keeps the earliest time, so a
 clock that is fast after a boot would override a sender that kept running.
 
+**Incomplete at first.** An independent test restarted the relays again within those 20 s, which cancelled the correction of an alert that had
+been logged meanwhile. A pending correction is now stored.
+
 **Cost and limits.** If no holder kept running, a relay whose clock was set forward across its restart, by under 30 days, dates the alert early by
 that much. An alert that no relay had still lacks the time for which its sender was off.
 

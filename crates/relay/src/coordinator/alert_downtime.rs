@@ -19,12 +19,15 @@ pub(super) struct Downtime {
     /// When the wall clock corrects the audit log. `None` if the log had the alert, or another holder
     /// knows a greater age, because a wall clock can be wrong.
     pub corrects_at: Option<LocalTime>,
+    /// The log took its time from an age that lacked an earlier downtime.
+    pub is_log_late: bool,
 }
 
 impl Downtime {
-    pub fn new(now: LocalTime, stored: &Alert, pressed_at_ms: i64) -> Self {
-        let corrects_at = (!stored.is_logged).then(|| now + RUNNING_HOLDER_TIMEOUT);
-        Self { pressed_at_ms, was_open: stored.is_open(), corrects_at }
+    pub fn new(now: LocalTime, stored: &Alert, pressed_at_ms: i64, was_pending: bool) -> Self {
+        let corrects_at = (was_pending || !stored.is_logged).then(|| now + RUNNING_HOLDER_TIMEOUT);
+        let is_log_late = was_pending && stored.is_logged;
+        Self { pressed_at_ms, was_open: stored.is_open(), corrects_at, is_log_late }
     }
 
     /// Returns `alert` with its age at the wall time `time_ms`, if that adds a plausible downtime.

@@ -34,6 +34,9 @@ struct StoredAlerts {
     /// The time of the press of each of `alerts`, by the host's wall clock.
     #[prost(int64, repeated, tag = "3")]
     press_times_ms: Vec<i64>,
+    /// The alerts whose correction for an earlier downtime is not yet due.
+    #[prost(message, repeated, tag = "4")]
+    uncorrected_ids: Vec<AlertId>,
 }
 
 /// Why an alert is sent to other nodes, in order of the number of recipients.
@@ -74,6 +77,7 @@ impl Entry {
 
     fn observe_age(&mut self, now: LocalTime, other: &Alert) {
         if let Some(downtime) = &mut self.downtime
+            && !(downtime.is_log_late && other.is_logged)
             && other.age_ms.saturating_sub(self.alert.build_message(now).age_ms) > AGE_TOLERANCE_MS
         {
             downtime.corrects_at = None;
@@ -121,11 +125,13 @@ impl AlertTable {
     pub fn load(now: LocalTime, entries: &Entries) -> Self {
         let stored = StoredAlerts::decode(entries.get(ALERTS_KEY).cloned().unwrap_or_default())
             .inspect_err(|error| tracing::error!(%error, "ignoring the stored emergency alerts"));
-        let StoredAlerts { alerts, archive, press_times_ms } = stored.unwrap_or_default();
+        let StoredAlerts { alerts, archive, press_times_ms, uncorrected_ids } =
+            stored.unwrap_or_default();
         let mut table = Self { archive: archive.into(), ..Self::default() };
         for (index, alert) in alerts.into_iter().enumerate() {
-            let downtime =
-                press_times_ms.get(index).map(|time_ms| Downtime::new(now, &alert, *time_ms));
+            let downtime = press_times_ms.get(index).map(|time_ms| {
+                Downtime::new(now, &alert, *time_ms, uncorrected_ids.contains(&alert.id))
+            });
             table.insert_alert(now, alert, Some(now + LOG_ANSWER_TIMEOUT)).downtime = downtime;
         }
         table
@@ -333,8 +339,13 @@ impl AlertTable {
                 let age_ms = entry.build_estimate(now, self.wall_offset).age_ms;
                 Some(self.wall_offset?.convert_time(now).saturating_sub_unsigned(age_ms))
             }));
-            StoredAlerts { alerts: self.iter_alerts(now).collect(), archive, press_times_ms }
-                .encode_to_vec()
+            let uncorrected = self.entries.values().filter(|entry| {
+                entry.downtime.as_ref().is_some_and(|downtime| downtime.corrects_at.is_some())
+                    && entry.build_estimate(now, self.wall_offset) != entry.alert.build_message(now)
+            });
+            let uncorrected_ids = uncorrected.map(|entry| entry.alert.id).collect();
+            let alerts = self.iter_alerts(now).collect();
+            StoredAlerts { alerts, archive, press_times_ms, uncorrected_ids }.encode_to_vec()
         })
     }
 

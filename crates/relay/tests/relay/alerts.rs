@@ -285,3 +285,17 @@ fn a_fast_clock_after_a_restart_does_not_override_a_relay_that_kept_running() {
     cluster.run_for_ms(500);
     assert!(cluster.headsets[1].alerts[0].age_ms < 36_000);
 }
+
+#[test]
+fn a_second_restart_keeps_the_pending_correction_of_a_logged_alert() {
+    let mut cluster = Cluster::start(1, 1, &[("a", &[1][..]); 2]);
+    cluster.send_message(0, HeadsetMessage::RaiseAlert(ALERT.nonce));
+    for age_ms in [600, 61_200] {
+        restart_after_outage(&mut cluster);
+        let logged = Alert { id: ALERT, age_ms, is_logged: true, ..Alert::default() };
+        cluster.push_control_message(1, ControlToRelay::Alert(logged));
+    }
+    cluster.run_for_ms(30_000);
+    let alert = fetch_alert(&mut cluster);
+    assert!(alert.age_ms > 150_000 && alert.is_age_measured, "{alert:?}");
+}

@@ -20,3 +20,7 @@ returns if no relay got the report, or the first relay to admit the headset has 
 **Tests.** `a_crash_before_a_selection_is_stored_sends_no_speech_to_the_previous_channel`, and
 `a_selection_that_is_stored_late_survives_a_restart` as a guard, in `crates/headset/tests/engine/talk.rs`.
 `a_crash_out_of_coverage_before_a_selection_is_stored_restores_no_previous_channel` is an expected failure.
+
+**A regression.** The 20 ms count from the engine's last input, so the report could precede the start of the write, and most
+selections sent one. That moved the seed of `a_site_without_relays_keeps_its_safety_critical_speech_on_a_slow_line` past 1 s, as 5 of 24
+seeds were. The report now needs a running or failed write; 3 of 24 seeds remain over 1 s, which is a known issue.

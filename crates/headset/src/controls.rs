@@ -106,7 +106,7 @@ impl Headset {
 
     pub(crate) fn report_unstored_selection(&mut self, now: LocalTime) {
         let serial = self.store.get_record().selection_serial;
-        if self.selection_report_at.take_if(|time| *time <= now).is_some()
+        if self.selection_report_at.take_if(|time| *time <= now && self.store.is_busy()).is_some()
             && let Some(message) =
                 self.device_reports.edit_details(|details| details.selection_serial = serial)
         {

@@ -73,8 +73,13 @@ impl StateStore {
         self.retry_at.is_none() && !self.is_replaced
     }
 
+    /// Returns whether a write is running, or none can start.
+    pub fn is_busy(&self) -> bool {
+        self.writing.is_some() || !self.is_writable()
+    }
+
     pub fn poll_write(&mut self) -> Option<Vec<u8>> {
-        if self.is_stored(self.edited) || self.writing.is_some() || !self.is_writable() {
+        if self.is_stored(self.edited) || self.is_busy() {
             return None;
         }
         self.writing = Some(self.edited);

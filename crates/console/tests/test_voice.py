@@ -512,6 +512,9 @@ def test_the_voice_bar_is_true_for_a_device_with_no_holder(cluster, voice, crew)
         with hold_talk_button(voice):
             expect(voice.talk_button).to_contain_text(f"{label} cannot hear you")
         expect(voice.controls).to_contain_text(f"Acknowledged: {label}")
+        cluster.run_ctl("user", "update", crew.listener, f"--badge=B{crew.suffix}")
+        device.send_command(f"sign-in B{crew.suffix}")
+        expect(voice.talk_button).not_to_contain_text("nobody is signed in")
 
 
 def test_the_talk_button_says_that_the_sender_is_offline(voice, crew, other_native):

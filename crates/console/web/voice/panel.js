@@ -31,15 +31,17 @@ function setVoiceEnabled(isEnabled) {
 
 const getTalkControlName = () => getSettings().talkControl.replace(/^(Key|Digit)/, "");
 
+/** @type {(user: import("../store.js").User | undefined, name: string) => boolean} */
+const isUserOrHolder = (user, name) => user?.name === name || user?.details.device === name;
+
 /** @param {string} name */
 const isOffline = (name) =>
-  store.isLive && ![...store.presence.keys()].some((id) => store.users.get(id)?.name === name);
+  store.isLive && ![...store.presence.keys()].some((id) => isUserOrHolder(store.users.get(id), name));
 
 /** @param {string} name */
 const isUnheldDevice = (name) =>
-  listAlertsOf(name)
-    .slice(-1)
-    .some(({ user }) => !store.users.has(user));
+  listAlertsOf(name).some(({ user }) => !store.users.has(user)) &&
+  ![...store.users.values()].some((user) => isUserOrHolder(user, name));
 
 /** @param {import("./client.js").HeadsetStatus} status */
 function describeTalkTarget({ channels, call }) {

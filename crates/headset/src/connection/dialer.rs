@@ -119,7 +119,7 @@ impl Connections {
         self.handshakes.end_retry_delays(now, has_lost_last_session);
         self.close_expired_handshake(now, outputs);
         self.update_search(now);
-        if (self.handshakes.is_empty() || is_live && self.handshakes.are_all_stalled(now))
+        if (self.handshakes.is_empty() || is_live && self.handshakes.allows_discovery(now))
             && let Some(node) = self.sites.discovery_queue.pop()
             && self.get_availability(now, node) == Availability::Untried
         {

@@ -118,8 +118,11 @@ impl Handshakes {
         self.attempts.iter().filter(is_stalled).map(|attempt| attempt.node)
     }
 
-    pub fn are_all_stalled(&self, now: LocalTime) -> bool {
+    /// A discovery waits for no stalled attempt, but leaves half of the attempts to a failover.
+    pub fn allows_discovery(&self, now: LocalTime) -> bool {
         self.iter_stalled_relays(now).count() == self.attempts.len()
+            && self.attempts.iter().filter(|attempt| attempt.is_discovery).count()
+                < MAX_ATTEMPT_COUNT / 2
     }
 
     pub fn is_relay_dead(&self, node: NodeId) -> bool {

@@ -17,7 +17,9 @@ use crate::{Event, HeadsetConfig};
 const REMOTE_ROUND_TRIP: Duration = Duration::from_millis(10);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(300);
 const FIRST_HOME_PROBE_INTERVAL: Duration = Duration::from_secs(3);
-/// While the user's alert is open, and the primary is remote or isolated.
+/// An alert that is still unlogged at this age may not have left its site.
+const ALERT_LOG_TIMEOUT_MS: u64 = 2000;
+/// While the user's alert is open, and either overdue or behind a remote or isolated primary.
 const ALERT_DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct SiteSelector {
@@ -209,7 +211,10 @@ impl Connections {
             alert.later_sites.push(primary.site.0);
         }
         // A session of a discovery gets the alert too.
-        if (primary.is_isolated || round_trip.is_some_and(|time| time > REMOTE_ROUND_TRIP))
+        let is_overdue = !alert.is_logged && alert.age_ms >= ALERT_LOG_TIMEOUT_MS;
+        if (is_overdue
+            || primary.is_isolated
+            || round_trip.is_some_and(|time| time > REMOTE_ROUND_TRIP))
             && now >= self.sites.next_alert_discovery_at
             && self.sites.discovery_queue.is_empty()
         {

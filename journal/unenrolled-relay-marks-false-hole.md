@@ -4,5 +4,5 @@
 - **Symptom:** After `ctl node add` at a new site, complete audio had a hole throughout, and a timeline omitted a link outage.
 - **Cause:** That relay's absent records counted as missing.
 - **Fix:** A relay that has never had a certificate is left out.
-- **Cost and limits:** Once it has enrolled, the time from its addition to its first start is a hole again, because nothing records that start.
+- **Cost and limits:** See `enrolment-adds-false-hole.md`.
 - **Test:** `evidence/unenrolled-relay-marks-false-hole` in `testing/processes`.

@@ -4,6 +4,8 @@ use quayvox_protocol::recording::{Evidence, RunBuilder};
 use quayvox_routing::NodeId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::store::collect_late_minutes;
+
 /// About 10 s of 100 talkers. A later copy of a frame is stored again, and removed by its reader.
 const GENERATION_SIZE: usize = 50_000;
 const MAX_CUE_LENGTH: usize = 32;
@@ -46,6 +48,9 @@ impl Intake {
                 .chain(coverage.revisions.iter_mut().map(|record| &mut record.since_ms))
                 .chain([&mut coverage.from_ms, &mut coverage.until_ms])
                 .for_each(convert_time);
+            let times = evidence.receipts.iter().map(|receipt| receipt.span.time_ms);
+            let times = times.chain(evidence.alarms.iter().map(|alarm| alarm.time_ms));
+            coverage.late_minutes = collect_late_minutes(times, coverage.until_ms);
             self.covered_until_ms.insert(relay, coverage.until_ms);
         }
         evidence.receipts.retain(|receipt| {

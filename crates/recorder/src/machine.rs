@@ -176,7 +176,8 @@ impl Recorder {
             sent_at_micros: now.as_micros(),
             is_backfilling: is_unstarted
                 || !self.collect_backfill_sources(&self.topology).is_empty()
-                || now < self.gaps_reported_until && !self.store_health.gaps.is_empty()
+                || (now < self.gaps_reported_until || self.partner.is_unreachable)
+                    && !self.store_health.gaps.is_empty()
                 || self.gap_source.is_some(),
         }
     }

@@ -9,6 +9,8 @@ pub(crate) struct PartnerLink {
     is_dialling: bool,
     /// Selects the partner, so that an unreachable one blocks no other.
     pub failure_count: usize,
+    /// The last dial failed.
+    pub is_unreachable: bool,
     connection: Option<(ConnectionId, Identity)>,
 }
 
@@ -20,10 +22,11 @@ impl PartnerLink {
     pub fn handle_transport(&mut self, event: &TransportEvent) {
         match *event {
             TransportEvent::Connected { connection, peer, is_initiator: true, .. } => {
+                self.is_unreachable = false;
                 (self.is_dialling, self.connection) = (false, Some((connection, peer)))
             }
             TransportEvent::ConnectFailed { .. } => {
-                self.is_dialling = false;
+                (self.is_dialling, self.is_unreachable) = (false, true);
                 self.failure_count += 1;
             }
             _ => {}

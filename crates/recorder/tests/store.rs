@@ -6,7 +6,9 @@ use quayvox_node::config::RecorderSection;
 use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_protocol::recording::*;
 use quayvox_protocol::transport::Identity;
-use quayvox_recorder::store::{ReceivedPage, RecordSources, SegmentKeys, Store};
+use quayvox_recorder::store::{
+    ReceivedPage, RecordSources, SegmentKeys, Store, collect_late_minutes,
+};
 use quayvox_routing::{NodeId, SiteId};
 
 /// The start of an hour.
@@ -186,6 +188,10 @@ fn an_hour_that_expired_under_a_shorter_retention_is_no_damage() {
     fs::remove_dir_all(list_segments(directory.path())[0].parent().unwrap()).unwrap();
     let query = Query { from_ms: START_MS - 1, until_ms: START_MS, ..Query::default() };
     assert_eq!(store.run_query(&query).damage, []);
+    let alarms = vec![AlarmRecord { time_ms: START_MS - 1, ..AlarmRecord::default() }];
+    store.write_evidence(Evidence { alarms, ..Evidence::default() }, START_MS);
+    assert_eq!(store.run_query(&query).damage, [], "a late report has created the hour again");
+    assert_eq!(store.verify_segments(drop).unwrap(), []);
 }
 
 #[test]
@@ -237,14 +243,15 @@ fn the_files_of_replaced_recorders_verify_after_each_rotation_of_the_ca() {
 
 #[test]
 fn the_deletion_of_the_newest_file_is_reported_after_a_restart() {
-    let (directory, _, credentials, mut store) = create_store();
+    let (directory, authority, credentials, mut store) = create_store();
     write_frame(&mut store, START_MS, START_MS);
     write_frame(&mut store, START_MS + 60_000, START_MS);
     fs::remove_file(&list_segments(directory.path())[1]).unwrap();
     let (times, has_damage) = query_frames(&open_store(directory.path(), &credentials).unwrap());
     assert_eq!(times, [0]);
     assert!(has_damage, "the deletion is not reported");
-    let mut store = open_store(directory.path(), &credentials).unwrap();
+    let successor = issue_credentials(&authority, Identity::Recorder(NodeId(2)));
+    let mut store = open_store(directory.path(), &successor).unwrap();
     assert_eq!(store.verify_segments(drop).unwrap().len(), 1);
     write_frame(&mut store, START_MS + 120_000, START_MS);
     assert_eq!(query_frames(&store), (vec![0, 120_000], true));
@@ -378,4 +385,21 @@ fn a_longer_retention_is_inherited_unless_another_is_configured() {
     while copy_page(&open_source(None), &mut target, now_ms) {}
     assert!(is_frame_kept(&mut open_store(target_directory.path(), &target_credentials).unwrap()));
     assert!(!is_frame_kept(&mut open_source(Some(30))));
+}
+
+#[test]
+fn an_old_report_in_a_missed_batch_is_copied() {
+    let (_source_directory, _, _, mut source) = create_store();
+    let (_directory, _, _, mut target) = create_store();
+    let (time_ms, until_ms) = (START_MS - DAY_MS, START_MS + 2 * BATCH_MS);
+    let late_minutes = collect_late_minutes([time_ms].into_iter(), until_ms);
+    let coverage = vec![Coverage { until_ms, late_minutes, ..Coverage::default() }];
+    let alarms = vec![AlarmRecord { time_ms, ..AlarmRecord::default() }];
+    source.write_evidence(Evidence { alarms, coverage, ..Evidence::default() }, until_ms);
+    write_batch(&mut target, 1, (1, 1));
+    write_batch(&mut target, 4, (2, 1));
+    while copy_gap_page(&source, &mut target, &build_sources(1, false)).is_some() {}
+    let mut alarm_count = 0;
+    target.verify_segments(|section| alarm_count += section.alarms.len()).unwrap();
+    assert_eq!(alarm_count, 1);
 }

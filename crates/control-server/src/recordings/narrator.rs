@@ -18,12 +18,20 @@ use crate::http::{HttpError, HttpResult};
 /// The newest records of two relays are at most this far apart.
 const ARRIVAL_SPREAD_MS: i64 = 2000;
 
-/// Returns each site's name with the ids of its enrolled relays. Headsets leave a draining relay, so
-/// its site is listed again without it.
-pub fn collect_site_relays<'a>(state: &State, topology: &'a Topology) -> Vec<(&'a str, Vec<u32>)> {
+/// Returns each site's name with the ids of the relays that had enrolled by `until_ms`. Headsets leave a
+/// draining relay, so its site is listed again without it.
+pub fn collect_site_relays<'a>(
+    state: &State,
+    topology: &'a Topology,
+    until_ms: i64,
+) -> Vec<(&'a str, Vec<u32>)> {
     let mut sites = BTreeMap::<_, Vec<_>>::new();
     let relays = topology.iter_nodes(Role::Relay);
     for relay in relays.filter(|relay| !state.unenrolled_nodes.contains(&relay.id)) {
+        let record = state.certificates.find_record(relay.into());
+        if record.and_then(|record| record.enrolled_at_ms) > Some(until_ms) {
+            continue;
+        }
         let site = &*topology.sites[&relay.site].name;
         for group_index in 0..if relay.draining { 1 } else { 2 } {
             sites.entry((site, group_index)).or_default().push(relay.id.0);
@@ -41,7 +49,7 @@ pub fn collect_incomplete_sites<'a>(
     evidence: &Evidence,
     interval: &Interval,
 ) -> BTreeSet<&'a str> {
-    let groups = collect_site_relays(state, topology).into_iter();
+    let groups = collect_site_relays(state, topology, interval.end).into_iter();
     groups
         .filter(|(_, relays)| !find_site_holes(&evidence.coverage, relays, interval).is_empty())
         .map(|(site, _)| site)
@@ -82,8 +90,9 @@ impl Narrator {
         let newest_ms = evidence.coverage.iter().map(|coverage| coverage.until_ms).max();
         let presence_holes =
             merge_intervals(topologies.into_iter().flat_map(|(topology, held)| {
-                let sites =
-                    collect_site_relays(state, topology).into_iter().map(|(_, relays)| relays);
+                let sites = collect_site_relays(state, topology, interval.end)
+                    .into_iter()
+                    .map(|(_, relays)| relays);
                 find_presence_holes(&evidence.coverage, sites, &held)
             }));
         // An outage that lasts as long as the records has no known end.

@@ -239,7 +239,8 @@ impl Incident {
                 relay_gaps.entry(&relay.name).or_default().extend(gaps);
             }
             let coverage = &self.answers.evidence.coverage;
-            for (site, relays) in collect_site_relays(&self.state, &snapshot.topology) {
+            for (site, relays) in collect_site_relays(&self.state, &snapshot.topology, interval.end)
+            {
                 let text = format!("The recording lacks any speech from {site}.");
                 let intervals = find_site_holes(coverage, &relays, interval);
                 for (user, gap) in find_single_relay_gaps(coverage, &relays, interval) {

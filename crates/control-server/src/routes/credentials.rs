@@ -261,8 +261,10 @@ async fn redeem_token<T>(
     let redemption = Request::new(key, Command::RedeemEnrolmentToken(Redemption { hash, headset }));
     server.control.submit_request(Request { actor: "enrolment".into(), ..redemption }).await?;
     require_member(&server.control.get_state().snapshot, identity)?;
-    submit_records(server, vec![build_record(&certificate, issuer, &policy.trusted)?], true)
-        .await?;
+    let mut record = build_record(&certificate, issuer, &policy.trusted)?;
+    let is_first = identity.get_node().is_some_and(|node| state.unenrolled_nodes.contains(&node));
+    record.enrolled_at_ms = is_first.then(|| server.control.get_time().as_millisecond());
+    submit_records(server, vec![record], true).await?;
     Ok((subject, certificate, policy))
 }
 

@@ -72,8 +72,12 @@ async fn check_credentials(
     let trusted = TrustBundle::from_pem(&check.ca_certificate)?;
     if has_recorded_key || recorded.is_none() {
         let key_hashes = recorded.map_or(vec![key_hash], |record| record.key_hashes.clone());
-        let record =
-            CertificateRecord { key_hashes, ..build_record(&check.certificate, issuer, &trusted)? };
+        let enrolled_at_ms = recorded.and_then(|record| record.enrolled_at_ms);
+        let record = CertificateRecord {
+            key_hashes,
+            enrolled_at_ms,
+            ..build_record(&check.certificate, issuer, &trusted)?
+        };
         if recorded != Some(&record) {
             submit_records(&server, vec![record], false).await?;
         }
@@ -206,6 +210,7 @@ pub(super) fn build_record(
         issuer_id: issuer.id,
         trusted_ids: trusted.collect_ids(),
         is_recorder: matches!(identity, Identity::Recorder(_)),
+        enrolled_at_ms: None,
     })
 }
 

@@ -68,6 +68,9 @@ pub struct CertificateRecord {
     /// Its key has signed recordings, so the record outlasts the node. Earlier releases never set it.
     #[prost(bool, tag = 6)]
     pub is_recorder: bool,
+    /// The node had no certificate before this time. `None` if that is not known.
+    #[prost(int64, optional, tag = 7)]
+    pub enrolled_at_ms: Option<i64>,
 }
 
 #[derive(Clone, PartialEq, Message)]

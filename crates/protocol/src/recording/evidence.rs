@@ -104,6 +104,9 @@ pub struct Coverage {
     /// The first record of each revision, in the order of time. Earlier releases state none.
     #[prost(message, repeated, tag = 8)]
     pub revisions: Vec<RevisionRecord>,
+    /// Set by the recorder: the Unix minutes of the batch's receipts and alarms that are over a minute old.
+    #[prost(int64, repeated, tag = 9)]
+    pub late_minutes: Vec<i64>,
 }
 
 /// Concatenated encodings decode as the union of their records.

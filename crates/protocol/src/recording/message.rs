@@ -167,6 +167,11 @@ pub struct GapRequest {
     pub position_ms: i64,
 }
 
+impl GapRequest {
+    /// As `relay`, it selects all receipts and alarms, and nothing else.
+    pub const LATE_REPORTS: u32 = u32::MAX;
+}
+
 /// All records from `from_ms` until `until_ms`, of every channel and user.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct BackfillPage {

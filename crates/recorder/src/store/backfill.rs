@@ -78,6 +78,11 @@ impl Store {
         let (from_ms, until_ms) = (self.find_page_start(gap.position_ms)?, gap.position_ms);
         let mut page = BackfillPage { from_ms, until_ms, gap: Some(gap), ..Default::default() };
         let Some(from_ms) = from_ms else { return Ok(page) };
+        if gap.relay == GapRequest::LATE_REPORTS {
+            let (stored, has_damage) = self.read_records(from_ms..until_ms, |_| true)?;
+            let evidence = Evidence { runs: Vec::new(), coverage: Vec::new(), ..stored };
+            return Ok(BackfillPage { evidence, has_damage, ..page });
+        }
         for minute in from_ms / MINUTE_MS..=(from_ms + MAX_RECORD_AGE_MS) / MINUTE_MS {
             let start_ms = (minute * MINUTE_MS).max(gap.from_ms.saturating_add(1));
             let interval = start_ms..gap.until_ms.saturating_add(1);
@@ -138,6 +143,7 @@ impl Store {
             if !self.gap_tracker.set_position(source, request, position) {
                 return;
             }
+            self.gap_tracker.add_late_minutes(source, request, &page.evidence.coverage);
         } else if self.backfill.get_position(source) != Some(page.until_ms) {
             return;
         } else if let BackfillProgress::Copying { positions, .. } = &mut self.backfill {

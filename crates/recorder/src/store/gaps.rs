@@ -1,6 +1,6 @@
 //! Finds the batches that relays did not deliver to this recorder, so that partners are asked for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
@@ -19,6 +19,13 @@ pub(super) const MAX_RECORD_AGE_MS: i64 = MINUTE_MS;
 const MAX_DELIVERY_DELAY_MS: i64 = 5000;
 /// Past it, a new gap is merged with an earlier one.
 const MAX_GAP_COUNT: usize = 1000;
+
+/// Returns [`Coverage::late_minutes`] for a batch that ends at `until_ms`, and has reports of `times_ms`.
+pub fn collect_late_minutes(times_ms: impl Iterator<Item = i64>, until_ms: i64) -> Vec<i64> {
+    let late = times_ms
+        .filter(|time_ms| (0..until_ms.saturating_sub(MAX_RECORD_AGE_MS)).contains(time_ms));
+    BTreeSet::from_iter(late.map(|time_ms| time_ms / MINUTE_MS)).into_iter().collect()
+}
 
 /// The nodes that the present topology assigns to this recorder.
 #[derive(Default)]
@@ -86,6 +93,28 @@ impl GapTracker {
             gap.position_ms > gap.from_ms.saturating_sub(MAX_RECORD_AGE_MS)
         });
         is_found
+    }
+
+    /// Adds a gap for each minute under which the missed batches in `coverage` had late reports.
+    pub fn add_late_minutes(
+        &mut self,
+        partner: NodeId,
+        request: GapRequest,
+        coverage: &[Coverage],
+    ) {
+        let missed = coverage.iter().filter(|batch| {
+            batch.relay == request.relay
+                && (request.from_ms..=request.until_ms).contains(&batch.until_ms)
+        });
+        for minute in missed.flat_map(|batch| &batch.late_minutes) {
+            let from_ms = minute.saturating_mul(MINUTE_MS);
+            self.add_gap(
+                &[partner],
+                GapRequest::LATE_REPORTS,
+                from_ms,
+                from_ms.saturating_add(MINUTE_MS),
+            );
+        }
     }
 
     fn add_gap(&mut self, partners: &[NodeId], relay: u32, from_ms: i64, until_ms: i64) {

@@ -25,7 +25,8 @@ pub(super) fn read_last_block(directory: &Path, keys: &SegmentKeys) -> Option<Bl
     let SignedBlockId { id, signature } =
         SignedBlockId::decode_length_delimited(&bytes[..]).ok()?;
     let digest = compute_digest(&id.encode_to_vec());
-    keys.verify_block(FILE_NAME, &digest, &signature, None).then_some(id)
+    let mut signers = keys.predecessor_keys.iter().map(|key| Some(&key[..])).chain([None]);
+    signers.any(|key| keys.verify_block(FILE_NAME, &digest, &signature, key)).then_some(id)
 }
 
 /// Call it after the block is synced. It needs no sync of its own, because an older or torn file

@@ -17,6 +17,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 pub use backfill::{BackfillProgress, ReceivedPage};
+pub use gaps::collect_late_minutes;
 pub use gaps::{Gap, RecordSources};
 pub use keys::SegmentKeys;
 use prost::Message;
@@ -248,7 +249,7 @@ impl Store {
             }
         }
         // Earlier hours have expired, perhaps under another retention.
-        let oldest_hour = list_hours(&self.directory).unwrap_or_default().first().copied();
+        let oldest_hour = self.find_chain_start(&list_hours(&self.directory).unwrap_or_default());
         scan.require_block(self.last_block.clone().filter(|_| oldest_hour.is_some()));
         let damage = scan
             .collect_damage(|minute| Some(minute / 60) >= oldest_hour && minutes.contains(&minute));
@@ -273,10 +274,27 @@ impl Store {
                 scan.add_block_ids((minute, name), File::open(self.directory.join(name)));
             }
         }
-        let mut damage = scan.collect_damage(|minute| Some(&(minute / 60)) >= hours.first());
+        let oldest_hour = self.find_chain_start(&hours);
+        let mut damage = scan.collect_damage(|minute| Some(minute / 60) >= oldest_hour);
         let oldest_name = hours.first().copied().map(format_hour).unwrap_or_default();
         damage.retain(|damage| damage.file >= oldest_name);
         Ok(damage)
+    }
+
+    /// Returns the first of `hours`, apart from deleted ones that a late receipt has created again.
+    fn find_chain_start(&self, hours: &[i64]) -> Option<i64> {
+        let has_only_reports = |(minute, name): &(i64, String)| {
+            let (mut scan, mut has_coverage) = (Scan::new(&self.keys), false);
+            let file = File::open(self.directory.join(name));
+            let visit = |section: Evidence| has_coverage |= !section.coverage.is_empty();
+            scan.read_segment((*minute, name), file, |channel| channel.is_none(), visit);
+            !has_coverage && scan.last_block.is_some()
+        };
+        let is_recreated = |hour: i64| {
+            list_segments(&self.directory, hour)
+                .is_ok_and(|segments| !segments.is_empty() && segments.iter().all(has_only_reports))
+        };
+        hours.iter().find(|hour| !is_recreated(**hour)).or(hours.first()).copied()
     }
 
     fn collect_segments(

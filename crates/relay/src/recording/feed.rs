@@ -242,6 +242,7 @@ impl RecorderFeed {
             until_ms,
             presence: self.presence.collect_records(until_ms, sessions),
             revisions: vec![RevisionRecord { revision: revision.into(), since_ms: until_ms }],
+            late_minutes: Vec::new(),
         }];
         let runs = self.runs.take_runs();
         let evidence = Evidence { runs, coverage, ..std::mem::take(&mut self.evidence) };

@@ -95,14 +95,23 @@ impl Assignments {
         let limit = SiteLimit { actor: &schedule.actor, sites: &schedule.sites };
         let runs = list_unconfirmed_runs(state).into_iter();
         let mut reports = BTreeMap::new();
+        // The memberships that only a superseded move would have created.
+        let mut cancelled_memberships = HashSet::new();
         for run in runs.filter(|run| !prerequisite_ids.contains(&run.id)) {
             let (mut report, mut is_changed) = (RunReport::load(run), false);
             apply_held_back(run, state, &mut apply_prerequisites(run, state), |step| {
-                if !self.supersedes_operation(step.before, step.operation)
-                    || limit.check_operation(step.before, step.operation).is_err()
-                {
+                let is_dependent = !matches!(step.operation, Operation::Join(_))
+                    && find_membership(step.before, step.operation)
+                        .is_some_and(|membership| cancelled_memberships.remove(&membership));
+                let is_superseded = self.supersedes_operation(step.before, step.operation)
+                    && limit.check_operation(step.before, step.operation).is_ok();
+                if !(is_superseded || is_dependent) {
                     return;
                 }
+                cancelled_memberships.extend(
+                    find_new_membership(step.before, step.operation)
+                        .filter(|_| step.is_outstanding),
+                );
                 // One that is not outstanding would be again if its user returned to the channel.
                 is_changed |= report.superseded_indexes.insert(step.index);
                 if step.is_outstanding && report.skipped.len() < MAX_SKIPPED_LINE_COUNT {
@@ -129,4 +138,11 @@ fn find_membership(snapshot: &Snapshot, operation: &Operation) -> Option<(UserId
         }
         _ => None,
     }
+}
+
+/// Returns the membership that a move creates.
+fn find_new_membership(snapshot: &Snapshot, operation: &Operation) -> Option<(UserId, ChannelId)> {
+    let Operation::Move(Move { user, to, .. }) = operation else { return None };
+    let (user, channel) = (snapshot.find_user(user)?, snapshot.find_channel(to)?.id);
+    (!user.channels.contains(&channel)).then_some((user.id, channel))
 }

@@ -569,3 +569,23 @@ fn batch_fails_whole_if_no_held_back_move_makes_it_valid() {
     assert!(state.schedules.records["second"].result.as_ref().unwrap().error.is_some());
     assert_eq!(state.describe_members("Gate"), "");
 }
+
+#[test]
+fn superseded_move_takes_its_dependent_moves_with_it() {
+    for route in [&["Lift", "Gate", "Lift", "Gate"][..], &["Lift", "Yard", "Gate", "Lift", "Gate"]]
+    {
+        let mut state = create_state();
+        let ids = Vec::from_iter((1..route.len()).map(|index| index.to_string()));
+        for (id, channels) in ids.iter().zip(route.windows(2)) {
+            state.schedule_batch(id, &[Operation::move_user("Anna", channels[0], channels[1])]);
+            state.complete_run(id);
+        }
+        let (last_id, earlier_ids) = ids.split_last().unwrap();
+        state.confirm_run(last_id);
+        assert_eq!(state.describe_members("Gate"), "Anna (1)");
+        for id in earlier_ids {
+            assert_eq!(list_outstanding_operations(&state.schedules.records[id], &state), []);
+            assert_eq!(RunReport::load(&state.schedules.records[id]).skipped.len(), 1);
+        }
+    }
+}

@@ -14,7 +14,7 @@ Rejected unbuilt: holding speech until the write ends would let a full disk sile
 after each crash would do so after each battery swap.
 
 **Cost and limits.** One message for a slow write, and one number per such headset in a relay's memory. The previous channel still
-returns if no relay got the report, or the first relay to admit the headset has restarted or runs 0.2.0: no witness exists then.
+returns if no relay got the report, or each relay that got it has restarted or runs 0.2.0: no witness exists then.
 `done` is never sent for such a selection.
 
 **Tests.** `a_crash_before_a_selection_is_stored_sends_no_speech_to_the_previous_channel`, and

@@ -429,6 +429,14 @@ def test_a_page_that_was_suspended_alarms_until_it_is_acknowledged(voice, voice_
     assert voice.page.evaluate("navigator.locks.query().then(({ held }) => held.length)") == 1
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a step of the clock is taken for a sleep")
+def test_a_step_of_the_clock_gives_no_alarm(voice):
+    [worker] = (worker for worker in voice.page.workers if "voice/worker" in worker.url)
+    worker.evaluate("{ const getTime = Date.now; Date.now = () => getTime() + 60_000; } 0")
+    time.sleep(3)
+    assert voice.page.locator(".voice-alarm:visible").count() == 0
+
+
 @contextmanager
 def fail_origin_node(cluster, voice, is_refusing=True):
     """Yields once the page follows another control node than the one that served it."""

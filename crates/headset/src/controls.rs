@@ -15,6 +15,8 @@ use crate::{CallState, Event, Headset, TalkError, TalkMode};
 
 /// Most writes take less time, so a selection rarely costs a message.
 const SELECTION_REPORT_DELAY: Duration = Duration::from_millis(20);
+/// The standby relay attaches within this time after the primary.
+const SELECTION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
@@ -91,6 +93,7 @@ impl Headset {
         let is_changed = self.find_selected_channel() != Some(channel);
         let (transmitter, mut context) = self.borrow_transmitter();
         transmitter.select_channel(channel, &view, &mut context)?;
+        self.end_selection_check();
         if is_changed {
             let serial = self.store.get_record().selection_serial.saturating_add(1);
             let generation = self.store.edit_record(|record| record.selection_serial = serial);
@@ -114,16 +117,28 @@ impl Headset {
         }
     }
 
+    /// Call it when the selection no longer comes from the previous run.
+    pub(crate) fn end_selection_check(&mut self) {
+        self.selection_check_deadline = Some(self.started_at);
+    }
+
     /// Discards the stored selection, if a relay's `serial` shows that the previous run made a later one.
-    pub(crate) fn verify_selection(&mut self, serial: u32) {
-        if self.store.has_storage && serial > self.store.get_record().selection_serial {
-            self.store.edit_record(|record| {
-                record.selection_serial = serial;
-                if self.views.applied.is_none() {
-                    // This record matches no right.
-                    record.talk_selection = Some(SelectionRecord::default());
-                }
-            });
+    pub(crate) fn verify_selection(&mut self, now: LocalTime, serial: u32) {
+        let deadline = *self.selection_check_deadline.get_or_insert(now + SELECTION_CHECK_TIMEOUT);
+        if !self.store.has_storage || serial <= self.store.get_record().selection_serial {
+            return;
+        }
+        self.store.edit_record(|record| record.selection_serial = serial);
+        let view = self.views.applied.clone();
+        if view.is_none() || now < deadline {
+            // This record matches no right.
+            self.store
+                .edit_record(|record| record.talk_selection = Some(SelectionRecord::default()));
+            if let Some(view) = view.filter(|_| self.wearer.is_some()) {
+                let (transmitter, mut context) = self.borrow_transmitter();
+                transmitter.reload_selection(&view, &mut context);
+                self.report_selection(&view);
+            }
         }
     }
 
@@ -147,6 +162,7 @@ impl Headset {
             self.outputs.play_cue(Cue::NoTalkChannel);
             return Ok(());
         };
+        self.end_selection_check();
         let stored = self.store.get_record().talk_selection;
         if stored.and_then(|stored| stored.find_channel(&view)).is_some_and(|id| id != channel) {
             self.outputs.play_cue(Cue::Moved);
@@ -397,12 +413,9 @@ impl Headset {
     /// headset acts as for `report_fall`. `None` turns the timer off.
     pub fn set_lone_worker_interval(&mut self, now: LocalTime, interval_s: Option<u32>) {
         let view = self.views.applied.clone().or_else(|| decode_view(&self.store).map(Into::into));
-        let wearer = view.and_then(|view| self.lock.get_wearer(&view));
-        self.lone_worker.set_interval(
-            now,
-            interval_s,
-            wearer.is_some_and(|id| id != self.config.user),
-        );
+        let is_held =
+            view.is_some_and(|view| self.lock.get_alert_sender(&view) != self.config.user);
+        self.lone_worker.set_interval(now, interval_s, is_held);
         self.update_lone_worker(now);
     }
 

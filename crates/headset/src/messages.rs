@@ -76,7 +76,7 @@ impl Headset {
                     outputs,
                 );
                 record_enrolment(&mut self.store, true);
-                self.verify_selection(attached.selection_serial);
+                self.verify_selection(now, attached.selection_serial);
                 self.link_monitor.record_attachment(attached.answers_probes);
                 for message in self.device_reports.iter_messages() {
                     send_message(connection, message, &mut self.outputs);

@@ -185,6 +185,7 @@ impl Headset {
         change: HoldingChange,
     ) {
         if change == HoldingChange::Replaced {
+            self.end_selection_check();
             self.listener.volume = Volume::default();
             self.store
                 .edit_record(|record| (record.talk_selection, record.volume) = Default::default());

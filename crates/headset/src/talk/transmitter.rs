@@ -217,6 +217,11 @@ impl Transmitter {
         Ok(())
     }
 
+    pub fn reload_selection(&mut self, view: &View, context: &mut TalkContext) {
+        self.selection.apply_view(view, context.store, context.outputs);
+        self.follow_selection(context);
+    }
+
     pub fn suspend_selection(&mut self) {
         self.selection.is_suspended = true;
     }

@@ -615,3 +615,27 @@ fn inactivity_counts_after_a_refused_badge() {
     present_badge(&mut testbed, "nobody", 6000);
     assert!(testbed.get_alarms(UNIT).contains(&Cue::EmergencyWarning));
 }
+
+#[test]
+fn an_interval_that_is_set_after_a_refused_badge_ends_with_the_holding() {
+    let mut testbed = start_testbed();
+    testbed.clients[UNIT].engine.set_device_lone_worker_interval(testbed.now, Some(600));
+    present_badge(&mut testbed, "nobody", 500);
+    testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, None);
+    present_badge(&mut testbed, "bo", 500);
+    let status = testbed.clients[UNIT].engine.get_status(testbed.now);
+    assert_eq!(status.lone_worker_interval_s, Some(600));
+}
+
+#[test]
+fn a_holder_who_signs_in_after_the_units_emergency_hears_the_answer() {
+    let mut testbed = start_testbed();
+    make_dispatcher(&mut testbed, "user-0");
+    testbed.apply_change([SignOut { device: "unit".into() }.into()]);
+    testbed.clients[UNIT].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(1000);
+    present_badge(&mut testbed, "anna", 2000);
+    let sender = testbed.control.get_state().snapshot.find_user("unit").unwrap().id;
+    testbed.clients[LASHER].engine.answer_emergency(testbed.now, sender).unwrap();
+    assert_eq!(testbed.find_listeners(LASHER), [UNIT]);
+}

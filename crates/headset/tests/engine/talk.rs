@@ -459,3 +459,21 @@ fn an_echo_filter_sends_the_audio_before_a_release_and_none_after_it() {
         assert_eq!(count_burst_ends(&testbed, BurstEndReason::Released), 1);
     }
 }
+
+#[test]
+fn either_relay_reveals_a_lost_selection() {
+    for restarted_index in 0..2 {
+        let mut testbed = Testbed::start(2);
+        testbed.apply_change([Operation::join_channel("user-0", "crane", false)]);
+        testbed.clients[TALKER].is_storage_writable = false;
+        testbed.clients[TALKER].engine.select_channel(CRANE).unwrap();
+        testbed.advance_millis(500);
+        testbed.set_link_state(TALKER, LinkState::Down);
+        testbed.kill_relay(restarted_index);
+        testbed.start_relay(restarted_index);
+        testbed.advance_millis(2000);
+        testbed.restart_client(TALKER);
+        testbed.advance_millis(2000);
+        assert_eq!(testbed.find_listeners(TALKER), [0; 0]);
+    }
+}

@@ -190,3 +190,25 @@ fn an_earpiece_that_is_muted_in_the_alsa_mixer_sounds_both_alarms() {
         server.run_pactl(&format!("{command} earpiece {normal_value}"));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn an_alsa_plugin_that_blocks_leaks_no_threads() {
+    let (cluster, [anna]) = start_crew(1, ["anna"]);
+    // The plugin's writes block once this FIFO is full.
+    let [fifo_path, config_path] = ["fifo", "alsa.conf"].map(|name| cluster.get_path(name));
+    expect_success(std::process::Command::new("mkfifo").arg(&fifo_path).output().unwrap());
+    let _fifo = std::fs::File::options().read(true).write(true).open(&fifo_path).unwrap();
+    let config = format!(
+        "pcm.blocked {{ type file hint.description Blocked slave.pcm {{ type null }} file {fifo_path:?} }}"
+    );
+    std::fs::write(&config_path, config).unwrap();
+    let mut command = HeadsetProcess::create_command(&anna, "none", "--output blocked");
+    let mut headset = HeadsetProcess::spawn(command.env("ALSA_CONFIG_PATH", config_path));
+    let task_path = format!("/proc/{}/task", headset.child.0.id());
+    let counts = [(); 6].map(|()| {
+        headset.wait_for_event(json!({"event": "device_restored"}));
+        std::fs::read_dir(&task_path).unwrap().count()
+    });
+    assert!(counts[5] <= counts[0] + 2, "known issue: the thread counts are {counts:?}");
+}

@@ -56,7 +56,8 @@ impl AlertRoutes {
                     .iter()
                     .any(|site| snapshot.is_dispatcher_alerted(user, sender, *site))
             });
-            let members = alerted.chain(&audience.recipients).copied().collect();
+            let holder = snapshot.users.get(&sender).and_then(|device| device.holder);
+            let members = alerted.chain(&audience.recipients).copied().chain(holder).collect();
             snapshot.add_alert_channel(sender, &members);
         }
         self.previous = (!self.audiences.is_empty()).then(|| (snapshot.clone(), dispatchers));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use imbl::OrdMap;
 use jiff::Timestamp;
-use quayvox_routing::NodeId;
+use quayvox_routing::{NodeId, SiteId};
 
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 /// The local clock is used while it is this close to the median, because no network delay is in it.
@@ -37,7 +37,10 @@ pub struct ClusterClock {
     /// Includes the local node.
     samples: OrdMap<NodeId, ClockSample>,
     /// By host. They only decide a tie, and so confirm no time.
-    relay_samples: OrdMap<IpAddr, ClockSample>,
+    relay_samples: OrdMap<IpAddr, (SiteId, ClockSample)>,
+    control_sites: OrdMap<NodeId, SiteId>,
+    /// The site of each enrolled relay.
+    pub relay_sites: imbl::Vector<SiteId>,
     estimate: Option<ClockSample>,
     /// Several clocks have contributed to an estimate.
     is_confirmed: bool,
@@ -64,25 +67,36 @@ impl ClusterClock {
         }
     }
 
+    pub fn set_control_site(&mut self, node: NodeId, site: SiteId) {
+        self.control_sites.insert(node, site);
+    }
+
     /// `host` must have no control node, whose clock would count twice.
     pub fn record_relay_sample(
         &mut self,
         now: Instant,
         local_node: NodeId,
-        host: IpAddr,
+        (host, site): (IpAddr, SiteId),
         time_ms: i64,
     ) {
-        if !self.has_majority && !self.detect_pause(now, local_node) {
-            self.relay_samples.insert(host, ClockSample { taken_at: now, time_ms });
+        if !self.detect_pause(now, local_node) {
+            self.relay_samples.insert(host, (site, ClockSample { taken_at: now, time_ms }));
         }
     }
 
-    /// Returns whether several hosts of relays report, and each agrees with `time_ms`.
+    /// Returns whether a majority of the relays reports, and each agrees with `time_ms`. A site may
+    /// share a wrong time source, so they must span sites, including each compared control node's.
     fn matches_relay_clocks(&self, now: Instant, time_ms: i64) -> bool {
-        let samples = self.relay_samples.values();
-        let samples =
-            Vec::from_iter(samples.filter(|sample| now - sample.taken_at <= SAMPLE_LIFETIME));
+        let samples = self.relay_samples.values().copied();
+        let (sites, samples): (Vec<_>, Vec<_>) =
+            samples.filter(|(_, sample)| now - sample.taken_at <= SAMPLE_LIFETIME).unzip();
+        let has_relay =
+            |node| self.control_sites.get(node).is_some_and(|site| sites.contains(site));
         samples.len() >= MIN_RELAY_HOST_COUNT
+            && 2 * samples.len() > self.relay_sites.len()
+            && (sites.iter().any(|site| *site != sites[0])
+                || self.relay_sites.iter().all(|site| *site == sites[0]))
+            && self.samples.keys().all(has_relay)
             && (samples.iter())
                 .all(|sample| sample.project_time_ms(now).abs_diff(time_ms) <= LOCAL_TOLERANCE_MS)
     }
@@ -235,17 +249,28 @@ mod tests {
 
     #[test]
     fn relays_decide_a_tie_only_if_several_report_and_all_agree() {
-        let cases: [(i64, &[i64]); 4] = [(-3, &[0, 0]), (3, &[0, 0]), (3, &[3]), (3, &[3, 3, 0])];
-        for (control_error, relay_errors) in cases {
+        let cases: [(i64, &[i64], u32, &[u32]); 7] = [
+            (-3, &[0, 0], 0, &[0; 2]),
+            (3, &[0, 0], 0, &[0; 2]),
+            (3, &[3], 0, &[0]),
+            (3, &[3, 3, 0], 0, &[0; 3]),
+            (3, &[3, 3], 1, &[0; 2]),
+            (3, &[3, 3], 0, &[0; 4]),
+            (3, &[3, 3], 0, &[0, 0, 1]),
+        ];
+        for (control_error, relay_errors, peer_site, relay_sites) in cases {
             let (mut clock, now, local) = (ClusterClock::default(), Instant::now(), NodeId(0));
             clock.record_sample(now, local, (9 + control_error) * HOUR_MS);
             clock.record_sample(now, NodeId(1), 9 * HOUR_MS);
+            clock.relay_sites = relay_sites.iter().copied().map(SiteId).collect();
+            clock.set_control_site(local, SiteId(0));
+            clock.set_control_site(NodeId(1), SiteId(peer_site));
             clock.update_estimate(now, local, 3, 0);
             for (host, error) in (1..).zip(relay_errors) {
                 clock.record_relay_sample(
                     now,
                     local,
-                    [192, 0, 2, host].into(),
+                    ([192, 0, 2, host].into(), SiteId(0)),
                     (9 + error) * HOUR_MS,
                 );
             }

@@ -172,10 +172,18 @@ impl Driver {
         let NodeState { clock, status, replicated, .. } = &mut self.state;
         let topology = &replicated.snapshot.topology;
         if let RelayToControl::Status(RelayReport { wall_clock_ms: Some(time_ms), .. }) = message
-            && let Some(host) = topology.nodes.get(&relay).map(|relay| relay.address.ip())
+            && clock.get_majority_time().is_none()
+            && let Some((host, site)) =
+                topology.nodes.get(&relay).map(|relay| (relay.address.ip(), relay.site))
             && topology.iter_nodes(Role::Control).all(|node| node.address.ip() != host)
         {
-            clock.record_relay_sample(Instant::now(), status.node, host, *time_ms);
+            for node in topology.iter_nodes(Role::Control) {
+                clock.set_control_site(node.id, node.site);
+            }
+            let relays = topology.iter_nodes(Role::Relay);
+            let enrolled = relays.filter(|relay| !replicated.unenrolled_nodes.contains(&relay.id));
+            clock.relay_sites = enrolled.map(|relay| relay.site).collect();
+            clock.record_relay_sample(Instant::now(), status.node, (host, site), *time_ms);
         }
     }
 

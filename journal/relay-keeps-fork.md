@@ -10,6 +10,10 @@ looked healthy.
 **Fix.** The leader starts a lineage when a relay reports a fork, or a hash that differs from the audit log's. It logs the loss, so
 `data_lost` outlives any restart.
 
+**Second fix.** An independent test found that relays which were ahead in the other history applied no mute until the group reached
+their version. A fetched delta or snapshot that does not extend the log now counts as a fork too
+(`relays_that_are_ahead_in_a_fork_get_a_new_lineage_at_once`, `history/fork-behind-relays-is-unreported`).
+
 **Cost and limits.** The other history's changes stay lost. Reports are unsigned, so a faulty relay can cause one needless lineage in each
 leader's term. It needs a majority, and rules version 3.
 

@@ -181,6 +181,9 @@ impl Control {
                         &mut self.jobs,
                     );
                 } else {
+                    if let Some(leadership) = &mut self.leadership {
+                        leadership.divergence.observe_update(relay, &update, base);
+                    }
                     self.revocations.check_update(
                         update,
                         base,

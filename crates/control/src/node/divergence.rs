@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayvox_protocol::distribution::RelayReport;
+use quayvox_protocol::distribution::{RelayReport, Update};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChainHash, NodeId, Revision, Snapshot};
 
@@ -31,6 +31,8 @@ pub(super) struct DivergenceDetector {
     barrier: Option<(Revision, u64)>,
     /// The last revision of each relay whose hash was compared.
     compared_revisions: BTreeMap<NodeId, Revision>,
+    /// Relays that are ahead, with routes that do not extend the log.
+    conflicting_relays: BTreeSet<NodeId>,
     forked_relays: BTreeSet<NodeId>,
 }
 
@@ -42,6 +44,14 @@ impl DivergenceDetector {
         let times = Vec::from_iter(times);
         let timeout = if times.len() > 1 { CORROBORATED_PROOF_TIMEOUT } else { PROOF_TIMEOUT };
         times.iter().any(|since| now - *since < timeout) || self.barrier.is_some()
+    }
+
+    /// Takes the answer of `relay` to a fetch.
+    pub fn observe_update(&mut self, relay: NodeId, update: &Update, own: &Snapshot) {
+        let next = update.deltas.iter().find(|delta| delta.get_base_revision() == own.revision);
+        if next.is_some_and(|delta| delta.get_base_hash().is_ok_and(|hash| hash != own.hash)) {
+            self.conflicting_relays.insert(relay);
+        }
     }
 
     pub fn handle_tick(
@@ -69,6 +79,11 @@ impl DivergenceDetector {
             if let Some(newer) = newer.filter(|newer| may_descend_from(newer, own)) {
                 self.barrier = Some((newer.revision, consensus.get_last_index() + 1));
                 consensus.propose_commands(vec![LogCommand::Verify(store.verified_epoch)]);
+            } else if let Some(newer) = newer {
+                let reports = relays.iter_reports(now);
+                let holders =
+                    reports.filter(|(_, report)| report.revision == Some(newer.revision.into()));
+                self.conflicting_relays.extend(holders.map(|(relay, _)| relay));
             }
         }
     }
@@ -80,6 +95,7 @@ impl DivergenceDetector {
         relays: &Relays,
     ) -> Option<NodeId> {
         let own = state.snapshot.revision;
+        let conflicting_relays = std::mem::take(&mut self.conflicting_relays);
         // An older control node does not know the command that starts the lineage.
         let reports = relays.iter_reports(now).filter(|_| state.rules_version >= 3);
         let forked = reports.filter(|(relay, report)| {
@@ -87,6 +103,7 @@ impl DivergenceDetector {
             revision.is_some_and(|revision| {
                 revision.lineage == own.lineage
                     && (report.has_detected_fork
+                        || conflicting_relays.contains(relay)
                         || (revision <= own
                             && self.compared_revisions.insert(*relay, revision) != Some(revision)
                             && has_other_hash(state, revision, report)))

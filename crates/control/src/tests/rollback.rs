@@ -531,3 +531,18 @@ fn requests_wait_for_a_slow_verification_if_several_relays_are_ahead() {
     cluster.submit_request(1, build_request("bo"));
     cluster.wait_until(|cluster| cluster.has_user(1, "anna"));
 }
+
+#[test]
+fn relays_that_are_ahead_in_a_fork_get_a_new_lineage_at_once() {
+    let [mut cluster, mut fork] = [1, 1].map(start_with_relays);
+    ["anna", "dora"].into_iter().for_each(|name| add_distributed_user(&mut fork, name));
+    assert!(matches!(cluster.execute_request(1, build_request("bo")), Outcome::Acknowledged(_)));
+    for relay in cluster.mock_relays.values_mut() {
+        relay.routes = fork.mock_relays[&2].routes.clone();
+    }
+    cluster.advance_ms(2000);
+    assert_eq!(cluster.get_node(1).get_status().revision.lineage.0, 2);
+    assert_eq!(cluster.get_node(1).get_state().iter_recent_losses(0).count(), 1);
+    cluster.add_user(1, "carl");
+    assert!(cluster.has_user(1, "bo"));
+}

@@ -227,7 +227,10 @@ fn the_age_of_an_undelivered_alert_includes_the_time_in_which_its_sender_was_off
     let mut testbed = start_testbed();
     testbed.set_link_state(TALKER, LinkState::Down);
     raise_emergency(&mut testbed, 100);
-    let stored_state = testbed.clients[TALKER].stored_state.clone();
+    // A client with no state and no link stands in for the one that is off.
+    let stored_state = std::mem::take(&mut testbed.clients[TALKER].stored_state);
+    testbed.restart_client(TALKER);
+    testbed.set_link_state(TALKER, LinkState::Down);
     testbed.advance_millis(10_000);
     testbed.clients[TALKER].stored_state = stored_state;
     testbed.restart_client(TALKER);

@@ -10,6 +10,7 @@ use quinn_proto::Incoming;
 const MAX_LENGTH: usize = 4096;
 /// Leaves 400 ms of the client's `CONNECT_TIMEOUT` for the handshake.
 const MAX_WAIT: Duration = Duration::from_millis(2600);
+const MAX_UNVALIDATED_HOST_COUNT: usize = 32;
 
 /// Last in, first out: under overload, the newest clients are the ones that can still finish.
 #[derive(Default)]
@@ -22,6 +23,12 @@ pub(super) struct AcceptQueue {
 }
 
 impl AcceptQueue {
+    /// Returns whether `incoming` must first prove its address, so that forged ones exclude no client.
+    pub fn needs_validation(&self, incoming: &Incoming) -> bool {
+        self.first_attempts.len() >= MAX_UNVALIDATED_HOST_COUNT
+            && !incoming.remote_address_validated()
+    }
+
     pub fn push(&mut self, now: LocalTime, incoming: Incoming) {
         let count = self.entry_counts.entry(incoming.remote_address().ip()).or_default();
         *count += 1;

@@ -518,6 +518,14 @@ impl DatagramEndpoint for QuicTransport {
                     }
                 });
             }
+            Some(DatagramEvent::NewConnection(incoming))
+                if self.accept_queue.needs_validation(&incoming) =>
+            {
+                match self.endpoint.retry(incoming, &mut payload) {
+                    Ok(retry) => self.queue_response(retry.destination, payload),
+                    Err(error) => self.endpoint.ignore(error.into_incoming()),
+                }
+            }
             Some(DatagramEvent::NewConnection(incoming)) => {
                 self.accept_queue.push(now, incoming);
                 self.accept_time = Some(now);

@@ -79,11 +79,59 @@ fn a_flood_from_one_host_does_not_exclude_another_host() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_flood_from_many_addresses_does_not_exclude_a_client() {
-    let is_answered = is_answered_during_flood(|index| {
-        let [high, low] = index.to_be_bytes();
-        ([198, 18, high, low], 1).into()
-    });
-    assert!(is_answered, "known issue: the client's handshake is never started");
+    assert!(is_answered_during_flood(get_distinct_address));
+    assert!(is_connected_during_flood(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_flood_from_many_real_hosts_does_not_exclude_a_client() {
+    assert!(is_connected_during_flood(true), "known issue: the client's handshake never starts");
+}
+
+fn get_distinct_address(index: u16) -> SocketAddr {
+    let [high, low] = index.to_be_bytes();
+    ([198, 18, high, low], 1).into()
+}
+
+/// Returns whether a client connects during the flood of `is_answered_during_flood`, from many
+/// addresses. Unless `has_real_hosts`, those are forged, and so receive nothing.
+fn is_connected_during_flood(has_real_hosts: bool) -> bool {
+    const CLIENT_INDEX: u16 = 80;
+    let authority = CertificateAuthority::generate().unwrap();
+    let (mut now, mut buffer) = (LocalTime::MIN_START, [0; MAX_DATAGRAM_SIZE]);
+    let mut server = End::new(issue_credentials(&authority, RELAY), 2000, now);
+    let (credentials, mut hosts) = (issue_credentials(&authority, HEADSET), Vec::new());
+    let client_address = get_distinct_address(CLIENT_INDEX);
+    (0..400).any(|index| {
+        let mut host = End::new(credentials.clone(), 1, now);
+        let command = TransportCommand::Connect { peer: RELAY, address: server.address };
+        host.transport.handle_command(now, command);
+        hosts.retain(|(address, _)| *address == client_address);
+        hosts.push((get_distinct_address(index), host));
+        for _ in 0..2 {
+            for (address, host) in &mut hosts {
+                while let Some(transmit) = host.transport.poll_transmit(now, &mut buffer) {
+                    server.transport.handle_datagram(now, *address, &mut buffer[..transmit.length]);
+                }
+            }
+            while let Some(transmit) = server.transport.poll_transmit(now, &mut buffer) {
+                let host = hosts.iter_mut().find(|(address, _)| *address == transmit.destination);
+                if let Some((address, host)) = host
+                    && (has_real_hosts || *address == client_address)
+                {
+                    let datagram = &mut buffer[..transmit.length];
+                    host.transport.handle_datagram(now, server.address, datagram);
+                    host.collect_events();
+                }
+            }
+        }
+        if index % 8 == 7 {
+            now += Duration::from_millis(1);
+            server.transport.handle_timeout(now);
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        index >= CLIENT_INDEX && hosts[0].1.session.is_some()
+    })
 }

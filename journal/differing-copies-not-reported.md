@@ -7,3 +7,5 @@
 - **Other attempts:** Fetching payloads was rejected unbuilt: it lowers the longest timeline.
 - **Cost and limits:** Four bytes and one hash for each frame of a timeline. Which copy is right is not decided.
 - **Test:** `a_saturated_index_adds_no_frames_and_different_digests_conflict` in `crates/evidence/tests/evidence.rs`.
+
+Since a store names its newest block in `last_block`, `--verify` also fails for a rewritten one. With that file deleted too, the comparison of copies still reports it.

@@ -245,9 +245,12 @@ impl Coordinator {
                     .send_message(connection, RelayMessage::Reachability(report).into_bytes());
             }
         }
-        for (connection, sent) in tracked.listeners.iter_mut().filter(|_| !is_starting) {
+        for (connection, sent) in &mut tracked.listeners {
             let session = &self.sessions.by_connection[connection];
             destinations.worker_mask |= 1 << session.address.worker;
+            if is_starting {
+                continue;
+            }
             // No frame passes between lineages, and no statement can bridge them.
             let has_newer_lineage = (session.requested_rights)
                 .is_some_and(|view| view.lineage > snapshot.revision.lineage);

@@ -72,7 +72,7 @@ pub(super) struct Sessions {
     /// When to send a whole view, if the last update is still not applied.
     pub view_deadlines: BTreeMap<ConnectionId, LocalTime>,
     pub timed_out: TimedOutSessions,
-    /// When a session of each user last became unreachable.
+    /// When a session of each user last became unreachable, unless the user has left in order since.
     pub contact_loss_times: BTreeMap<UserId, LocalTime>,
     /// See `Attached::selection_serial`.
     selection_serials: BTreeMap<(UserId, HeadsetId), u32>,
@@ -110,6 +110,9 @@ impl Sessions {
         outbox: &mut super::outbox::Outbox,
     ) {
         let Some(session) = self.by_connection.get_mut(&connection) else { return };
+        if session.state.is_reachable {
+            self.contact_loss_times.remove(&session.user);
+        }
         self.by_user.remove(&(std::mem::replace(&mut session.user, user), connection));
         self.by_user.extend([(session.subject, connection), (user, connection)]);
         let SessionAddress { worker, index } = session.address;
@@ -342,6 +345,9 @@ impl Coordinator {
         self.set_session_channels(connection, &[]);
         let Some(session) = self.sessions.by_connection.remove(&connection) else { return };
         let SessionAddress { worker, index } = session.address;
+        if session.state.is_reachable && session.state.has_received_datagram {
+            self.sessions.contact_loss_times.remove(&session.user);
+        }
         self.recorders.remove_headset(connection);
         self.sessions.by_user.remove(&(session.subject, connection));
         self.sessions.by_user.remove(&(session.user, connection));

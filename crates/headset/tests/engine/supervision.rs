@@ -879,3 +879,13 @@ fn a_short_pause_of_a_members_only_relay_gives_no_alarm_over_the_limit() {
     testbed.advance_millis(1200);
     assert_eq!(testbed.get_alarms(SIGNALLER), [Cue::MemberDropped]);
 }
+
+#[test]
+fn a_power_off_whose_close_is_lost_does_not_alarm_a_later_joiner() {
+    let mut testbed = start_lift(3, 0);
+    power_off(&mut testbed, DRIVER);
+    testbed.advance_millis(20_000);
+    testbed.apply_change([move_to_crane(THIRD)]);
+    testbed.advance_millis(4000);
+    assert_eq!(testbed.get_alarms(THIRD), []);
+}

@@ -22,6 +22,8 @@ use super::{settings, tls};
 
 /// Caps QUIC's exponential backoff, so that messages flow soon after an outage of any length.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// An `UnconfirmedFlight` is repeated after one and a half round trips, and this.
+const CONFIRMATION_MARGIN: Duration = Duration::from_millis(20);
 /// Nodes decrypt at most this many QUIC datagrams of one headset per second.
 const MAX_HEADSET_DATAGRAM_RATE: u32 = 1000;
 /// A relay drops a headset's service message that follows another within this time.
@@ -36,6 +38,8 @@ pub(super) struct Context {
     pub service_messages: VecDeque<(ConnectionId, Bytes)>,
     /// The nodes to which a handshake has failed.
     pub unreachable_nodes: BTreeSet<NodeId>,
+    /// The latest relay to verify this headset's certificate has accepted it.
+    pub is_certificate_accepted: bool,
     pub statistics: Statistics,
     pub datagram: Vec<u8>,
 }
@@ -55,6 +59,14 @@ enum State {
     Closed,
 }
 
+/// The datagram with a client's certificate and first message, until the server confirms it. After
+/// its loss, QUIC repeats the two in turn, which takes up to eight round trips.
+struct UnconfirmedFlight {
+    datagram: Vec<u8>,
+    /// `None` once it has been repeated.
+    repeat_at: Option<LocalTime>,
+}
+
 pub(super) struct Connection {
     pub id: ConnectionId,
     pub quic: quinn_proto::Connection,
@@ -71,6 +83,7 @@ pub(super) struct Connection {
     pub has_answered: bool,
     next_service_message_at: LocalTime,
     state: State,
+    unconfirmed_flight: Option<UnconfirmedFlight>,
     probe_deadline: Option<LocalTime>,
     is_probe_pending: bool,
     rate_window_end: LocalTime,
@@ -95,6 +108,7 @@ impl Connection {
             has_answered: false,
             next_service_message_at: now,
             state: State::Handshaking { expected_peer, deadline: now + CONNECT_TIMEOUT },
+            unconfirmed_flight: None,
             probe_deadline: None,
             is_probe_pending: false,
             rate_window_end: now,
@@ -157,9 +171,12 @@ impl Connection {
             }
         }
         if let State::Handshaking { expected_peer, .. } = self.state
-            && self.is_handshake_confirmed()
+            && (self.is_handshake_confirmed()
+                || context.is_certificate_accepted && self.is_handshake_complete())
         {
             self.open(now, expected_peer, context);
+        } else if self.unconfirmed_flight.is_some() && self.is_handshake_confirmed() {
+            self.confirm_handshake(now, context);
         }
         if let State::Open { streams, .. } = &mut self.state {
             let connection = self.id;
@@ -174,6 +191,8 @@ impl Connection {
                     }
                     None if self.query.is_some() => {}
                     None => {
+                        context.is_certificate_accepted |= !self.has_answered
+                            && matches!(context.identity, Identity::Headset { .. });
                         self.has_answered = true;
                         context.events.push_back(TransportEvent::Message { connection, message });
                     }
@@ -208,14 +227,28 @@ impl Connection {
         });
     }
 
+    fn is_handshake_complete(&self) -> bool {
+        !self.quic.is_handshaking() && !self.quic.is_closed()
+    }
+
     /// A TLS 1.3 client finishes before the server has verified its certificate. Waiting for the
-    /// server's confirmation turns a refusal into `ConnectFailed`, with its reason.
+    /// server's confirmation turns a refusal into `ConnectFailed`, with its reason. That costs a
+    /// failover one round trip, so a headset waits only until a relay has accepted it.
     fn is_handshake_confirmed(&self) -> bool {
-        if self.quic.is_handshaking() || self.quic.is_closed() {
+        if !self.is_handshake_complete() {
             return false;
         }
         let frames = self.quic.stats().frame_rx;
         self.quic.side().is_server() || frames.handshake_done > 0 || frames.stream > 0
+    }
+
+    fn confirm_handshake(&mut self, now: LocalTime, context: &Context) {
+        self.unconfirmed_flight = None;
+        // The first sample includes the wait in the server's accept queue, and would slow each
+        // retransmission of a mostly idle connection for minutes.
+        if self.quic.rtt() > settings::INITIAL_ROUND_TRIP {
+            self.quic.path_changed(context.time_base.to_instant(now));
+        }
     }
 
     fn open(&mut self, now: LocalTime, expected_peer: Option<Identity>, context: &mut Context) {
@@ -229,10 +262,11 @@ impl Connection {
         if !self.is_headset {
             self.quic.set_receive_window(settings::NODE_RECEIVE_WINDOW.into());
         }
-        // The first sample includes the wait in the server's accept queue, and would slow each
-        // retransmission of a mostly idle connection for minutes.
-        if self.quic.rtt() > settings::INITIAL_ROUND_TRIP {
-            self.quic.path_changed(context.time_base.to_instant(now));
+        if self.is_handshake_confirmed() {
+            self.confirm_handshake(now, context);
+        } else {
+            let repeat_at = Some(now + self.quic.rtt() * 3 / 2 + CONFIRMATION_MARGIN);
+            self.unconfirmed_flight = Some(UnconfirmedFlight { datagram: Vec::new(), repeat_at });
         }
         let streams =
             MessageStreams::new(context.identity, peer, tls::supports_fragments(&self.quic));
@@ -270,6 +304,8 @@ impl Connection {
                 context.events.extend(expected_peer.map(create_event));
             }
             State::Open { peer, .. } => {
+                // If this was a refusal, the next attempt reports its reason.
+                context.is_certificate_accepted &= self.has_answered;
                 tracing::debug!(?peer, %address, reason, "connection closed");
                 context.events.push_back(TransportEvent::Closed { connection: self.id });
             }
@@ -279,7 +315,7 @@ impl Connection {
 
     /// Closes the connection with no event.
     pub fn close(&mut self, now: LocalTime, reason: Bytes, context: &Context) {
-        self.state = State::Closed;
+        (self.state, self.unconfirmed_flight) = (State::Closed, None);
         self.quic.close(context.time_base.to_instant(now), 0u32.into(), reason);
     }
 
@@ -336,7 +372,8 @@ impl Connection {
         let needs_probe = |deadline| deadline > probe_deadline || self.probe_deadline.is_some();
         self.probe_deadline =
             (is_probed && quic_deadline.is_some_and(needs_probe)).then_some(probe_deadline);
-        [quic_deadline, state_deadline, self.probe_deadline].into_iter().flatten().min()
+        let repeat_at = self.unconfirmed_flight.as_ref().and_then(|flight| flight.repeat_at);
+        [quic_deadline, state_deadline, self.probe_deadline, repeat_at].into_iter().flatten().min()
     }
 
     /// Writes the next datagram to `buffer`.
@@ -346,6 +383,14 @@ impl Connection {
         context: &mut Context,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
+        if let Some(UnconfirmedFlight { datagram, repeat_at }) = &mut self.unconfirmed_flight
+            && repeat_at.take_if(|time| *time <= now).is_some()
+            && !datagram.is_empty()
+        {
+            let (destination, length) = (self.quic.remote_address(), datagram.len());
+            buffer[..length].copy_from_slice(datagram);
+            return Some(Transmit { destination, length });
+        }
         context.datagram.clear();
         let instant = context.time_base.to_instant(now);
         let mut poll = || self.quic.poll_transmit(instant, 1, &mut context.datagram);
@@ -355,6 +400,11 @@ impl Connection {
             poll()
         }?;
         buffer[..transmit.size].copy_from_slice(&context.datagram[..transmit.size]);
+        if let Some(UnconfirmedFlight { datagram, .. }) = &mut self.unconfirmed_flight
+            && datagram.is_empty()
+        {
+            datagram.extend_from_slice(&buffer[..transmit.size]);
+        }
         self.redirect.take_if(|(stale, _)| *stale != self.quic.remote_address());
         let destination = self.redirect.map_or(transmit.destination, |(_, current)| current);
         Some(Transmit { destination, length: transmit.size })

@@ -120,6 +120,7 @@ impl QuicTransport {
                 events: VecDeque::new(),
                 service_messages: VecDeque::new(),
                 unreachable_nodes: BTreeSet::new(),
+                is_certificate_accepted: false,
                 statistics,
                 datagram: Vec::new(),
             },

@@ -135,3 +135,19 @@ fn authority_vouches_only_for_the_hosts_of_the_trusted_root() {
         assert_eq!(results, expected, "{host}");
     }
 }
+
+#[test]
+fn reports_a_refusal_of_an_accepted_headset_at_its_next_attempt() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let [client, server] = [HEADSET, RELAY].map(|identity| issue_credentials(&authority, identity));
+    let mut link = Link::new(client, server);
+    link.connect(RELAY).unwrap();
+    link.measure_downlink(10);
+    link.client.transport.set_credentials(&issue_expired_credentials(&authority, HEADSET)).unwrap();
+    link.client.first_message = Some(vec![1]);
+    link.connect(RELAY).unwrap();
+    link.run_for(Duration::from_secs(1));
+    assert!(link.client.session.is_none() && link.server.messages.is_empty());
+    assert_eq!(link.server.transport.get_statistics().completed_handshakes, 1);
+    assert!(link.connect(RELAY).unwrap_err().contains("the local certificate has expired"));
+}

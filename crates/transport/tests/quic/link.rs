@@ -26,6 +26,8 @@ pub struct End {
     pub session: Option<(ConnectionId, Identity, VoiceKeys)>,
     pub failure: Option<String>,
     pub messages: Vec<Vec<u8>>,
+    /// Sent at the next `Connected` event, as a headset sends `Attach`.
+    pub first_message: Option<Vec<u8>>,
 }
 
 impl End {
@@ -37,6 +39,7 @@ impl End {
             session: None,
             failure: None,
             messages: Vec::new(),
+            first_message: None,
         }
     }
 
@@ -68,6 +71,8 @@ pub struct Link {
     pub server: End,
     pub now: LocalTime,
     pub loss_probability: f64,
+    /// The datagram that follows this many further ones is lost.
+    pub datagrams_until_loss: Option<u32>,
     pub queueing_delay: Duration,
     /// The time that a byte from the server takes of the line, and when that line's queue is empty.
     pub byte_duration: Duration,
@@ -91,6 +96,7 @@ impl Link {
             server: End::new(server, 2000, now),
             now,
             loss_probability: 0.0,
+            datagrams_until_loss: None,
             queueing_delay: Duration::ZERO,
             byte_duration: Duration::ZERO,
             drained_at: now,
@@ -180,9 +186,15 @@ impl Link {
         let (mut buffer, server_address) = ([0; MAX_DATAGRAM_SIZE], self.server.address);
         for end in [&mut self.client, &mut self.server] {
             end.collect_events();
+            if let Some(message) = end.first_message.take_if(|_| end.session.is_some()) {
+                end.send_message(self.now, message);
+            }
             while let Some(transmit) = end.transport.poll_transmit(self.now, &mut buffer) {
                 assert!(buffer[0] >= 0x40, "a QUIC datagram must not look like voice");
-                if !self.random.random_bool(self.loss_probability) {
+                let is_lost = self.datagrams_until_loss == Some(0);
+                self.datagrams_until_loss =
+                    self.datagrams_until_loss.and_then(|count| count.checked_sub(1));
+                if !self.random.random_bool(self.loss_probability) && !is_lost {
                     let jitter = draw_wifi_delay(&mut self.random) * u32::from(self.has_jitter);
                     let mut delay = self.queueing_delay + jitter;
                     if end.address == server_address {

@@ -141,3 +141,27 @@ fn probes_stop_on_congested_link() {
     println!("{idle_count} datagrams in one idle minute");
     assert!(idle_count < 18);
 }
+
+/// Returns the time from a headset's second `Connect` to the reply to its first message, with a
+/// round trip of 40 ms.
+fn measure_attachment(lost_index: Option<u32>) -> Duration {
+    let mut link = Link::with_connected_client(HEADSET);
+    link.measure_downlink(10);
+    link.run_for(Duration::from_secs(1));
+    (link.has_jitter, link.queueing_delay) = (false, Duration::from_millis(20));
+    link.datagrams_until_loss = lost_index;
+    let started_at = link.now;
+    link.client.first_message = Some(vec![1; 50]);
+    link.connect(RELAY).unwrap();
+    link.run_until(Duration::from_secs(1), |link| !link.server.messages.is_empty()).unwrap();
+    link.measure_downlink(50);
+    link.now - started_at
+}
+
+#[test]
+fn an_accepted_headset_attaches_in_two_round_trips() {
+    assert!(measure_attachment(None) < Duration::from_millis(90));
+    assert!(measure_attachment(Some(2)) < Duration::from_millis(170), "the certificate is lost");
+    let durations = Vec::from_iter((0..10).map(|index| measure_attachment(Some(index))));
+    assert!(durations.iter().all(|time| *time < Duration::from_millis(340)), "{durations:?}");
+}

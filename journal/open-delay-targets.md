@@ -23,6 +23,5 @@ Between sites, the codec and devices take 31.5 ms of the 150, and two Wi-Fi hops
 
 ## Not attempted
 
-- Relays that are short of CPU and stall for 180 ms leave gaps of about 300 ms.
 - A pipe's chunks of over 150 ms are dated as they play. A recording that is written ahead looks the same, and a true date would make such frames expire.
 - Threads that deadlock inside ALSA's PulseAudio plugin cannot be ended from within the process. That race has no test.

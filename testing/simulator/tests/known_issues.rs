@@ -3,8 +3,9 @@
 
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::time::Duration;
 
-use quayvox_harness::history::DeviceKind;
+use quayvox_harness::history::OperationRecord;
 use quayvox_harness::report::{GroupReport, Quantiles};
 use quayvox_harness::{History, Report, Scenario, analyze};
 use quayvox_simulator::simulate_scenario;
@@ -79,35 +80,6 @@ const SMALL_SWEEP: &[&str] = &[
     "channel_groups.team.cross_site_percent=40",
     "channel_groups.dispatch.member_count=4",
 ];
-
-#[test]
-fn a_receipt_omits_the_frames_of_a_short_earpiece_failure() {
-    let overrides = [
-        "duration_s=24",
-        "cluster.recorders_per_site=1",
-        "channel_groups.team.recorded=true",
-        "events=[{at_s=1, action='fail_devices', count=40, over_s=3, for_s=0.8}]",
-    ];
-    check_seeds("sweep", 1..=1, &[SMALL_SWEEP, &overrides].concat(), |history, _| {
-        let mut failures = history.headsets.iter().flat_map(|headset| &headset.device_failures);
-        assert!(failures.any(|failure| failure.device == DeviceKind::Earpiece));
-        for burst in &history.recording.as_ref().unwrap().bursts {
-            for &(user, claimed_count) in &burst.receipts {
-                let headsets = history.headsets.iter().filter(|headset| headset.user == user);
-                let runs = headsets.flat_map(|headset| &headset.plays).filter(|run| {
-                    let stamp = run.first_stamp;
-                    (stamp.talker, stamp.stream) == (burst.talker, burst.stream)
-                        && stamp.sequence.wrapping_sub(burst.first_sequence) < burst.frame_count
-                });
-                let played_count: u32 = runs.map(|run| run.count_frames()).sum();
-                assert!(
-                    claimed_count <= played_count,
-                    "known issue: a receipt has {claimed_count} frames, but {played_count} played"
-                );
-            }
-        }
-    });
-}
 
 #[test]
 fn a_full_line_keeps_important_speech_on_time() {
@@ -274,5 +246,74 @@ fn a_stall_of_busy_relays_leaves_a_gap_no_longer_than_itself() {
 fn a_crash_during_a_drain_silences_no_listener_for_700_ms() {
     check_seeds("drain-crash", 1..=8, &["duration_s=8"], |_, report| {
         assert_max_ms(report, report.events[1].silence_ms, 700.0);
+    });
+}
+
+/// A path relative to `scenarios/`.
+const RELAY_OVERLOAD: &str = "../testing/simulator/tests/relay_overload";
+
+#[test]
+fn a_relay_near_its_capacity_stays_on_time() {
+    check_seeds(RELAY_OVERLOAD, 1..=3, &["cluster.cpu_percent=7.5"], |_, report| {
+        assert_on_time(report, report.on_time_percent.all);
+    });
+}
+
+#[test]
+fn a_crash_among_busy_relays_leaves_no_gap_over_1_s() {
+    let overrides = [
+        "duration_s=6",
+        "cluster.cpu_percent=9",
+        "cluster.relays_per_site=3",
+        "events=[{at_s=1, action='kill_relay', site=0}]",
+    ];
+    check_seeds(RELAY_OVERLOAD, 1..=3, &overrides, |_, report| {
+        assert_max_ms(report, report.gap_ms, 1000.0);
+    });
+}
+
+#[test]
+fn a_pause_among_busy_relays_leaves_no_gap_over_1_s() {
+    let overrides = [
+        "duration_s=6",
+        "cluster.cpu_percent=9",
+        "cluster.relays_per_site=3",
+        "events=[{at_s=1, action='pause_relay', site=0, for_s=2}]",
+    ];
+    check_seeds(RELAY_OVERLOAD, 1..=3, &overrides, |_, report| {
+        assert_max_ms(report, report.gap_ms, 1000.0);
+    });
+}
+
+#[test]
+fn a_mute_behind_a_large_batch_on_a_slow_line_applies_within_1_s() {
+    let overrides = [
+        "duration_s=12",
+        "population.online_users=100",
+        "channel_groups.team.channel_count=24",
+        "channel_groups.team.member_count=100",
+        "channel_groups.team.active_talkers=16",
+        "channel_groups.dispatch.member_count=18",
+        "channel_groups.port_dispatch.member_count=20",
+        "events=[{at_s=1, action='kill_control', first='follower', disk='empty', for_s=1}, \
+         {at_s=1, action='kill_relay', site=1, disk='empty', for_s=1}, \
+         {at_s=3, action='apply_batch', count=6500}, \
+         {at_s=3, action='mute_users', count=8, over_s=2, for_s=1}]",
+    ];
+    check_seeds("wan-transfers", 1..=2, &overrides, |history, report| {
+        let is_mute = |operation: &_| matches!(operation, OperationRecord::SetMuted { .. });
+        for change in history.changes.iter().filter(|change| change.operations.iter().any(is_mute))
+        {
+            let (_, revision) = change.get_acknowledgement().unwrap();
+            let times = history.headsets.iter().filter_map(|headset| {
+                let view = headset.views.iter().find(|view| view.revision == revision)?;
+                Some(view.applied_at)
+            });
+            let (seed, delay) = (report.seed, times.max().map(|time| time - change.requested_at));
+            assert!(
+                delay <= Some(Duration::from_secs(1)),
+                "known issue: a mute takes {delay:?} with seed {seed}"
+            );
+        }
     });
 }

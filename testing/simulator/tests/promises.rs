@@ -1,3 +1,4 @@
+use quayvox_harness::history::DeviceKind;
 use quayvox_harness::scenario::generate_small_scenario;
 use quayvox_harness::{Population, RunArgs, Scenario, analyze};
 use quayvox_simulator::{Simulation, check_seeds, simulate_scenario};
@@ -68,4 +69,44 @@ fn decoded_audio_agrees_with_the_record_under_ducking_and_device_failures() {
         analyze(&Simulation::start(&scenario, population, &agents).unwrap().into_history());
     assert!(report.is_success(), "{}", report.format_summary());
     assert!(report.audio_check.checked_tone_count > 100 && report.unreachable_pair_count > 0);
+}
+
+#[test]
+fn a_receipt_omits_the_frames_of_a_short_earpiece_failure() {
+    let overrides = [
+        "seed=1",
+        "duration_s=24",
+        "population.enrolled_users=120",
+        "population.online_users=120",
+        "channel_groups.team.channel_count=30",
+        "channel_groups.team.member_count=120",
+        "channel_groups.team.active_talkers=20",
+        "channel_groups.team.cross_site_percent=40",
+        "channel_groups.dispatch.member_count=4",
+        "cluster.recorders_per_site=1",
+        "channel_groups.team.recorded=true",
+        "events=[{at_s=1, action='fail_devices', count=40, over_s=3, for_s=0.8}]",
+    ];
+    let text = include_str!("../../../scenarios/sweep.toml");
+    let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
+    let history = simulate_scenario(&scenario).unwrap();
+    let report = analyze(&history);
+    assert!(report.is_success(), "{}", report.format_summary());
+    let mut failures = history.headsets.iter().flat_map(|headset| &headset.device_failures);
+    assert!(failures.any(|failure| failure.device == DeviceKind::Earpiece));
+    for burst in &history.recording.as_ref().unwrap().bursts {
+        for &(user, claimed_count) in &burst.receipts {
+            let headsets = history.headsets.iter().filter(|headset| headset.user == user);
+            let runs = headsets.flat_map(|headset| &headset.plays).filter(|run| {
+                let stamp = run.first_stamp;
+                (stamp.talker, stamp.stream) == (burst.talker, burst.stream)
+                    && stamp.sequence.wrapping_sub(burst.first_sequence) < burst.frame_count
+            });
+            let played_count: u32 = runs.map(|run| run.count_frames()).sum();
+            assert!(
+                claimed_count <= played_count,
+                "a receipt has {claimed_count} frames, but {played_count} played"
+            );
+        }
+    }
 }

@@ -36,3 +36,24 @@ second from each headset.
 
 **Tests.** In `failover`: `earlier_congestion_does_not_delay_a_fallback`, `a_headset_that_started_with_no_relay_finds_the_first_one_within_1_s` and
 `audio_resumes_within_1_s_when_the_relays_of_a_fallback_fail_too`. In the simulator: `a_fallback_takes_at_most_a_second_on_any_seed`.
+
+## A second pass, from traces of real processes
+
+| Cause | Fix | Its own effect |
+| --- | --- | --- |
+| A headset waited for the relay to confirm the handshake before it sent `Attach` | Once a relay has accepted its certificate, `Attach` shares the certificate's datagram | Two round trips, not three: 80 ms in place of 120 |
+| With only that change, the loss of this datagram cost 330 ms, because QUIC repeats its two packets in turn | The datagram is repeated once, after 1.5 round trips and 20 ms | 80 ms |
+| The pings that the dead relays left unanswered made a contended link `Congested` | One timely reply overrides a level that rose during the silence | Mean silence 767 to 697 ms, in the engine test |
+| Behind a queue of 100 ms, each new session repeated its pings every 25 ms | Retries wait for two thirds of the attachment's round trip, at most 75 ms | Slow line, 64 seeds: mean 938 to 866 ms; worst 1,320 to 1,140; over 1 s, 16 to 12 |
+
+With no standby, simulated: a crash during a drain costs at most 700 ms and one 2 s after it 540 ms (48 seeds each). A second crash 0.5 or 2 s after
+the first, with 2,400 headsets on three relays with a core each, costs at most 680 ms (four runs).
+
+**Failed attempts** on the slow line, as seeds of 64 over 1 s, against 16: no search or line probes after a late reply (16); a longer first backoff of
+the line probes (13); repeating the handshake's later flights after 1.5 round trips (15) or 200 ms (14). With a fixed retry of 70 ms (9), all of them added nothing (9).
+That fixed retry would slow every fallback on a fast line. In the three late runs that we traced, headsets lost flights while the queue was full.
+
+**Cost.** If a relay refuses a certificate that was accepted before, the headset reports the reason one attempt later, after about 0.5 s.
+
+**Tests.** `an_accepted_headset_attaches_in_two_round_trips`, `reports_a_refusal_of_an_accepted_headset_at_its_next_attempt` and
+`the_silence_of_failed_relays_does_not_delay_the_fallback_of_a_contended_link`. The slow line remains an expected failure.

@@ -1,5 +1,6 @@
 use quayvox_harness::{Scenario, analyze};
 use quayvox_simulator::simulate_scenario;
+use rayon::prelude::*;
 
 #[test]
 fn overloaded_relays_still_repair_priority_speech() {
@@ -12,4 +13,15 @@ fn overloaded_relays_still_repair_priority_speech() {
             [0, 1].map(|index| report.groups[index].on_time_percent.unwrap());
         assert!(ordinary < 95.0 && priority >= 99.5, "{ordinary}% and {priority}% on time");
     }
+}
+
+#[test]
+fn nacks_do_not_keep_a_relay_near_its_capacity_overloaded() {
+    (4..=7).into_par_iter().for_each(|seed| {
+        let overrides = [&format!("seed={seed}"), "cluster.cpu_percent=7.5", "duration_s=12"];
+        let text = include_str!("relay_overload.toml");
+        let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
+        let percent = analyze(&simulate_scenario(&scenario).unwrap()).on_time_percent.all.unwrap();
+        assert!(percent >= 90.0, "seed {seed} has {percent}% on time");
+    });
 }

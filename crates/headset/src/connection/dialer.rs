@@ -128,7 +128,7 @@ impl Connections {
 
         let usable_count = self.count_usable_sessions(now, self.sites.site);
         let is_complete = usable_count >= self.sites.ranked_relays.len().clamp(1, SESSION_COUNT)
-            && (self.link.is_congested() && !self.search.is_link_clear(now)
+            && (self.is_link_congested(now) && !self.search.is_link_clear(now)
                 || !self.is_site_silent(now));
         if !is_complete {
             if !self.defers_standby_replacement(now) {
@@ -243,6 +243,15 @@ impl Connections {
             && self.sessions.iter().any(has_just_failed)
     }
 
+    /// The pings that failed relays leave unanswered raise the congestion level too. A timely reply
+    /// from another relay shows that they were its only cause.
+    fn is_link_congested(&self, now: LocalTime) -> bool {
+        self.link.is_congested()
+            && (self.link.was_congested
+                || !self.search.has_timely_reply()
+                || self.search.has_found_congestion(now))
+    }
+
     fn get_service(&self, now: LocalTime) -> Service {
         let paths = self.sessions.iter().map(|session| &session.path);
         let silent_paths = paths.filter(|path| path.is_silent(now));
@@ -257,7 +266,7 @@ impl Connections {
             is_cell_clear: self.cell_sensor.is_clear(now) || self.search.is_link_clear(now),
             link_silence: now - self.link.datagram_at,
             is_contended: self.get_plan().level > CongestionLevel::Clear,
-            is_congested: self.link.is_congested(),
+            is_congested: self.is_link_congested(now),
             silence: silent_paths.map(|path| path.get_unanswered_duration(now)).max(),
             last_pong_at: self.last_pong_at,
         }

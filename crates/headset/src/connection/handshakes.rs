@@ -350,6 +350,7 @@ impl Connections {
             defers_standby: false,
             expects_slow_pings: false,
             attached_at: now,
+            attach_round_trip: now - handshake.attach_at,
             standby_delay: Duration::from_millis(attached.standby_delay_ms.into()),
             warning: Default::default(),
             warned_at: now,

@@ -36,6 +36,8 @@ pub(crate) struct LocalLink {
     /// The latest pong reported that the uplink alone lost much of what it sent.
     pub has_collided: bool,
     pub datagram_at: LocalTime,
+    /// `is_congested` at `datagram_at`, before a silence raised the level.
+    pub(super) was_congested: bool,
     /// Of the latest pong or attachment at this site. It needs no synchronized clock.
     pub latest_round_trip: Duration,
 }
@@ -51,6 +53,7 @@ impl LocalLink {
             shed_sequence: None,
             has_collided: false,
             datagram_at: LocalTime::default(),
+            was_congested: false,
             latest_round_trip: Duration::ZERO,
         }
     }

@@ -16,6 +16,8 @@ use crate::repair::{CongestionLevel, LineUse, Observation, Request};
 const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(200);
 /// While speech crosses the line to this headset, its pings tell the relay of the queue this often.
 const LINE_FEEDBACK_INTERVAL: Duration = Duration::from_millis(450);
+/// The longest that a queue on the line defers the retry of a new session's ping.
+const MAX_LINE_RETRY_DELAY: Duration = Duration::from_millis(75);
 /// During speech, the primary is pinged after this long with no datagram.
 const MAX_SPEECH_SILENCE: Duration = Duration::from_millis(140);
 
@@ -70,6 +72,7 @@ impl Connections {
         }
         self.record_link_activity(now);
         self.update_plan(now, false);
+        self.link.was_congested = self.link.is_congested();
     }
 
     /// Ends the probes' backoff if the link was silent.
@@ -92,6 +95,8 @@ impl Connections {
             Some(primary) if primary.site != self.sites.site => LineUse::Shared,
             _ => LineUse::Unused,
         };
+        self.link.controller.overloaded_until =
+            self.get_primary().map(|primary| primary.overloaded_until).unwrap_or_default();
         let previous_count = self.get_plan().policy.frames_per_datagram;
         if self.link.controller.update_plan(now, &self.link.estimator, has_new_estimates) {
             self.next_timeout = now;
@@ -354,8 +359,13 @@ impl Connections {
                 self.link.controller.outages.record_losses(1);
             }
             session.path.record_timeout(others, self.link.controller.get_plan().is_lossy);
-            let timeout =
+            let mut timeout =
                 self.link.plan_probe(now, session, others.is_failure_reported, &mut self.rng);
+            // A slow attachment shows a queue on the line, which quick retries would prolong.
+            if session.site != self.sites.site && !session.path.is_synchronized() {
+                timeout =
+                    timeout.max((session.attach_round_trip * 2 / 3).min(MAX_LINE_RETRY_DELAY));
+            }
             session.path.record_ping(now, timeout, others);
             session.path.enqueue_ping();
             if session.path.is_suspect() && !others.is_failure_reported {

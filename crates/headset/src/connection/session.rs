@@ -39,6 +39,8 @@ pub(crate) struct RelaySession {
     pub(super) warned_at: LocalTime,
     pub(super) overloaded_until: LocalTime,
     pub(super) attached_at: LocalTime,
+    /// From `Attach` to its reply.
+    pub(super) attach_round_trip: Duration,
     /// See `Attached::standby_delay_ms`.
     pub(super) standby_delay: Duration,
     /// Set while the session is neither primary nor standby.

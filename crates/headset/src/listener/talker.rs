@@ -146,6 +146,11 @@ impl Talker {
         self.arrivals.record_batching(is_batched);
         let previous_limit = self.delay.limit;
         (self.delay, self.nack_schedule) = self.arrivals.compute_timing(budget, plan);
+        // NACKs for frames that only wait at the relay would overload it again.
+        if plan.has_recent_overload && self.gate.bus == Bus::Normal {
+            let NackSchedule { first_age, final_age, nack_count, .. } = &mut self.nack_schedule;
+            (*first_age, *nack_count) = ((*first_age).max(*final_age), (*nack_count).min(1));
+        }
         // The limit varies with each relay's clock error, and must not drop under a queued first frame.
         if is_starting {
             self.delay.limit = self.delay.limit.max(previous_limit);

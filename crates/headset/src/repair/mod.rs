@@ -35,11 +35,16 @@ pub(crate) enum LineUse {
     Full,
 }
 
+/// The mean duration of `RepairPlan::has_recent_overload`.
+const OVERLOAD_RECOVERY_TIME: Duration = Duration::from_secs(5);
+
 pub(crate) struct RepairController {
     config: RepairConfig,
     /// The on-site transit that this headset's sound devices leave.
     pub max_transit: Duration,
     pub line: LineUse,
+    /// The end of the primary's latest overload.
+    pub overloaded_until: LocalTime,
     congestion: CongestionDetector,
     pub collisions: CollisionDetector,
     pub delay_step: DelayStepDetector,
@@ -59,6 +64,7 @@ impl RepairController {
             config,
             max_transit,
             line: LineUse::Unused,
+            overloaded_until: LocalTime::default(),
             congestion: CongestionDetector::new(seed),
             collisions: CollisionDetector::default(),
             delay_step: DelayStepDetector::default(),
@@ -148,6 +154,9 @@ impl RepairController {
                 }
             }
         }
+        // The phase keeps a relay's listeners from resuming their NACKs together.
+        self.plan.has_recent_overload = now - self.overloaded_until
+            < OVERLOAD_RECOVERY_TIME.mul_f32(0.5 + self.plan.nack_phase);
         is_changed
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct RepairPlan {
     pub has_uplink_redundancy: bool,
     /// See `LineUse::Full`.
     pub is_line_full: bool,
+    /// The primary has little spare CPU time, so frames wait there.
+    pub has_recent_overload: bool,
     /// The NACKs that a listener sends for one frame.
     pub(super) nack_count: u32,
     /// In `0.0..1.0`, and different for each headset.
@@ -194,6 +196,7 @@ impl RepairPlan {
             start_copy_count: 1
                 << (u8::from(has_second_copy) + u8::from(has_start_copies || has_double_copies)),
             is_line_full: false,
+            has_recent_overload: false,
             has_uplink_redundancy: has_redundancy
                 && (is_lossy || link.outbound_loss.get_ratio() >= LOW_LOSS && !is_busy),
             nack_count,

@@ -460,6 +460,33 @@ fn earlier_congestion_does_not_delay_a_fallback() {
 }
 
 #[test]
+fn the_silence_of_failed_relays_does_not_delay_the_fallback_of_a_contended_link() {
+    let silences_millis = Vec::from_iter((0..12).map(|index| {
+        let mut testbed = Testbed::start(2);
+        let delay_link = |testbed: &mut Testbed, delay_ms, duration_millis| {
+            testbed.clients[TALKER].profile = create_lossy_link(2.0, delay_ms, delay_ms);
+            testbed.advance_millis(duration_millis);
+        };
+        delay_link(&mut testbed, 0.2, 20_000);
+        testbed.press_talk(LISTENER);
+        measure_silence_millis(&mut testbed, |testbed| {
+            delay_link(testbed, 0.2, 5000);
+            delay_link(testbed, 8.0, 200);
+            delay_link(testbed, 0.2, 3000 + 110 * index);
+            // After one delayed datagram, a few lost pings count as a collapse.
+            delay_link(testbed, 8.0, 20);
+            let status = testbed.clients[TALKER].engine.get_status(testbed.now);
+            assert_eq!(status.link.congestion, CongestionLevel::Contended);
+            (0..2).for_each(|index| testbed.kill_relay(index));
+        })
+    }));
+    assert!(
+        silences_millis.iter().sum::<usize>() / silences_millis.len() <= 730,
+        "{silences_millis:?} ms"
+    );
+}
+
+#[test]
 fn a_headset_that_started_with_no_relay_finds_the_first_one_within_1_s() {
     for (running_index, outage_millis) in (0..4).zip([7000, 19_000, 31_000, 60_000]) {
         let mut testbed = Testbed::start(1);

@@ -48,3 +48,5 @@ Gaps over 1 s on real processes appear in the simulator once the survivors are n
 ## A coordinator that its workers starve
 
 The [probe loop at 12,500 headsets](relay-overload.md) has no test. The simulator gives the coordinator a CPU budget of its own, so workers cannot starve it.
+
+**A second reading** disputes four figures: the largest site has 173,000 pairs a second, not 211,000; merged airtime is 65 to 70%, not 55%; three copies would give 99.75% on a WAN of 100 ms; and the limit of 114.5 ms excludes every frame only at a fixed delay.

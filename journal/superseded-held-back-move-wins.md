@@ -8,10 +8,14 @@
   entry, and they are listed as skipped. A roster supersedes those of each user with a valid row, even one that changes
   nothing; a batch's move supersedes a departure from the same channel. If the earlier schedule is confirmed while the
   run is in flight, the run is prepared again.
+- **Second fix:** A roster that applied at once superseded nothing, nor did a batch's leave with a join. Both now do; the
+  roster's marks are in its request, so they commit with it even if it changes no route. Such requests can be concurrent,
+  and each replaced the whole report, so the state now appends their marks.
 - **Rejected:** With the marks in the later schedule's report, its dismissal would bring the old move back. Listing every
   operation that no longer applies as skipped would raise a problem after each move made by hand.
-- **Cost and limits:** One optional field in the log entry and one in the report. A control node of 0.2.0 ignores them, and
-  still offers the old move. A roster that is not scheduled supersedes nothing, nor does a schedule whose author may not make
-  the earlier move. A confirmation that is in flight when the run commits still applies.
-- **Tests:** `later_roster_supersedes_the_held_back_moves_of_its_users` and the four tests after it in
-  `crates/control-server/src/scheduler/tests.rs`.
+- **Cost and limits:** Optional fields in the log entry and in the schedule's result. A control node of 0.2.0 ignores them, and
+  still offers the old move. Importing an export supersedes every held-back move, because it lists each user's present channels.
+  An author who may not make the earlier move supersedes nothing, nor does a roster that was previewed before the earlier run.
+  A confirmation that is in flight when the run commits still applies.
+- **Tests:** `later_roster_supersedes_the_held_back_moves_of_its_users` and the six tests after it in
+  `crates/control-server/src/scheduler/tests.rs`; `roster_that_applies_at_once_supersedes_the_held_back_moves_of_its_users`.

@@ -207,7 +207,7 @@ pub struct RunReport {
     /// The indexes of the held-back listen-only joins that add a member, in ascending order.
     #[serde(default)]
     pub new_listener_indexes: Vec<usize>,
-    /// The indexes of the held-back operations that later runs have superseded.
+    /// The indexes of the held-back operations that later runs or rosters have superseded.
     #[serde(default)]
     pub superseded_indexes: BTreeSet<usize>,
     /// The schedules whose held-back operations must apply before these, in the order of their runs.
@@ -217,8 +217,14 @@ pub struct RunReport {
 
 impl RunReport {
     pub fn load(schedule: &ScheduledChange) -> Self {
-        let result = schedule.result.as_ref();
-        result.and_then(|result| serde_json::from_slice(&result.report).ok()).unwrap_or_default()
+        let Some(result) = &schedule.result else { return Self::default() };
+        let decode_report = |json: &[u8]| serde_json::from_slice::<Self>(json).unwrap_or_default();
+        let mut report = decode_report(&result.report);
+        for addition in result.report_additions.iter().map(|json| decode_report(json)) {
+            report.skipped.extend(addition.skipped);
+            report.superseded_indexes.extend(addition.superseded_indexes);
+        }
+        report
     }
 
     /// `before` and `after` are the routes around the operations that are not in `held_back`.

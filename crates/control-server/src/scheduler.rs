@@ -1,7 +1,7 @@
 //! Runs scheduled changes on the leader. The replicated state accepts only the first run of each,
 //! so a leader's crash neither loses nor repeats one.
 
-mod earlier_runs;
+pub mod earlier_runs;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -83,6 +83,7 @@ fn find_next_due<'a>(server: &Server, state: &'a NodeState) -> Option<&'a Arc<Sc
 
 fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<ScheduledRun> {
     let snapshot = &state.snapshot;
+    let limit = SiteLimit { actor: &schedule.actor, sites: &schedule.sites };
     let (work, mut skipped) = ScheduledWork::load(schedule, state)?;
     let (mut roster_scope, mut prerequisites) = (None, None);
     let (assignments, operations, conflict_rule) = match work {
@@ -93,7 +94,6 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
         }
         ScheduledWork::Roster(roster, options) => {
             let scope = *roster_scope.insert(get_roster_scope(&roster));
-            let limit = SiteLimit { actor: &schedule.actor, sites: &schedule.sites };
             let (plan, omitted_rows) = roster.plan_valid_rows(snapshot, options, |operation| {
                 limit.check_operation(snapshot, operation).map_err(|error| error.message)
             });
@@ -133,8 +133,11 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
         report.record_held_back(&held_back, snapshot, after);
         run.held_back = Some(Change { operations: held_back }.encode().into());
     }
+    let source = format!("scheduled change {}", schedule.id);
     run.superseded_reports =
-        assignments.build_superseded_reports(state, schedule, &report.prerequisite_ids);
+        assignments.build_superseded_reports(state, limit, &source, |earlier| {
+            !report.prerequisite_ids.contains(&earlier.id)
+        });
     run.change = (!change.operations.is_empty()).then(|| ChangeCommand {
         base_version: Some(snapshot.revision.version.0),
         conflict_rule: conflict_rule.into(),

@@ -42,6 +42,9 @@ pub struct Request {
     /// See [`SignInSession::start_revision`].
     #[prost(message, optional, tag = 32)]
     pub session_start: Option<WireRevision>,
+    /// Like [`ScheduledRun::superseded_reports`], for a roster that applies at once.
+    #[prost(btree_map = "string, bytes", tag = 33)]
+    pub superseded_reports: BTreeMap<String, Vec<u8>>,
     /// Set by the leader when it proposes the request.
     #[prost(message, optional, tag = 9)]
     pub availability: Option<Availability>,
@@ -315,7 +318,8 @@ pub struct ScheduledRun {
     /// Becomes [`crate::ScheduleResult::report`].
     #[prost(bytes = "bytes", tag = 5)]
     pub report: Bytes,
-    /// By id, the new reports of the schedules with held-back operations that this run supersedes.
+    /// By id, an addition to the report of each schedule with held-back operations that this run
+    /// supersedes.
     #[prost(btree_map = "string, bytes", tag = 6)]
     pub superseded_reports: BTreeMap<String, Vec<u8>>,
 }

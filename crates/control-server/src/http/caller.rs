@@ -178,19 +178,17 @@ impl Caller {
         key: &str,
         command: impl Into<Command>,
     ) -> HttpResult<Revision> {
+        self.submit_request(Request::new(key, command)).await
+    }
+
+    /// Submits `request` with this caller's identity and site limit.
+    pub async fn submit_request(&self, request: Request) -> HttpResult<Revision> {
         let (actor, sites) = (self.actor.clone(), self.permissions.sites.clone());
         let credential = Some(self.credential.clone());
         let session_id = self.session.as_ref().map(|session| session.id.clone());
         let session_start =
             self.session.as_ref().map(|session| session.start_revision.unwrap_or_default());
-        let request = Request {
-            actor,
-            sites,
-            credential,
-            session_id,
-            session_start,
-            ..Request::new(key, command)
-        };
+        let request = Request { actor, sites, credential, session_id, session_start, ..request };
         self.server.control.submit_request(request).await
     }
 

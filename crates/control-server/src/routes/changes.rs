@@ -45,8 +45,20 @@ async fn post_change(
 pub async fn submit_change(
     caller: &Dispatcher,
     request: ChangeRequest,
-    mut template: ChangeCommand,
+    template: ChangeCommand,
 ) -> HttpResult<Acknowledgement> {
+    let key = request.key.clone();
+    let command = build_change_command(caller, request, template).await?;
+    let Revision { lineage, version } = caller.submit_command(&key, command).await?;
+    Ok(Acknowledgement { version, lineage, key })
+}
+
+/// Returns the command that [`submit_change`] submits.
+pub async fn build_change_command(
+    caller: &Dispatcher,
+    request: ChangeRequest,
+    mut template: ChangeCommand,
+) -> HttpResult<ChangeCommand> {
     let ChangeRequest { key, mut operations, badges, expected_version, base_version, confirmed } =
         request;
     operations.extend(badges.iter().map(|entry| ChangeBadge { user: entry.user.clone() }.into()));
@@ -93,9 +105,7 @@ pub async fn submit_change(
             ..template
         })
     };
-    let command = if is_large { block_in_place(build_command) } else { build_command() }?;
-    let Revision { lineage, version } = caller.submit_command(&key, command).await?;
-    Ok(Acknowledgement { version, lineage, key })
+    if is_large { block_in_place(build_command) } else { build_command() }
 }
 
 /// Resolves typed names. A number denotes whoever has it after the preceding operations.

@@ -1,6 +1,6 @@
 //! Roster import and export. A request's body is the CSV or XLSX file itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use axum::http::header::CONTENT_TYPE;
 use data_encoding::HEXLOWER;
@@ -8,7 +8,7 @@ use quayvox_api::types::{
     Acknowledgement, ChangeRequest, ErrorCode, RosterAcknowledgement, Schedule,
 };
 use quayvox_api::{generate_key, parse_time};
-use quayvox_control::{ChangeCommand, Command, ConflictRule, EffectTracker};
+use quayvox_control::{ChangeCommand, Command, ConflictRule, EffectTracker, Request};
 use quayvox_roster::{
     ExportFormat, ParseRosterError, Plan, PlanOptions, Roster, RosterPreview, UserChange,
     resembles_name,
@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
 
-use super::changes::{authorize_retry, reject_as_conflict, submit_change};
+use super::changes::{authorize_retry, build_change_command, reject_as_conflict};
 use super::prelude::*;
 use super::schedules::add_schedule;
 use crate::analysis::effect::create_tracker;
@@ -27,6 +27,7 @@ use crate::analysis::name_ids::{NameIds, Reference, find_entity_id, require_enti
 use crate::analysis::safety::SafetyRisks;
 use crate::http::Body;
 use crate::scheduled_work::{ScheduledWork, get_roster_scope, update_listed_name};
+use crate::scheduler::earlier_runs::Assignments;
 
 const MAX_LISTED_CONFLICT_COUNT: usize = 10;
 /// In characters: a digest, and the name of a sheet.
@@ -128,6 +129,31 @@ impl RosterQuery {
         block_in_place(|| {
             roster.plan_change(&state.snapshot, self.get_options(), authorize_operation)
         })
+    }
+
+    /// Returns [`Request::superseded_reports`]. A run after `base_version` is kept, as any later
+    /// change is.
+    fn build_superseded_reports(
+        &self,
+        caller: &Caller,
+        roster: &Roster,
+        state: &NodeState,
+        plan: &Plan,
+        skipped_users: &BTreeSet<String>,
+    ) -> BTreeMap<String, Vec<u8>> {
+        let mut users = HashSet::from_iter(plan.listed_users.iter().copied());
+        for user in skipped_users.iter().filter_map(|name| state.snapshot.find_user(name)) {
+            users.remove(&user.id);
+        }
+        let next_record =
+            self.base_version.and_then(|base| state.find_audit_record(Version(base + 1)));
+        let end_ms = next_record.map_or(i64::MAX, |record| record.time_ms);
+        Assignments::Roster(users, get_roster_scope(roster)).build_superseded_reports(
+            state,
+            caller.get_site_limit(),
+            &format!("a roster of {:?}", caller.actor),
+            |run| run.result.as_ref().is_some_and(|result| result.time_ms < end_ms),
+        )
     }
 
     /// Plans `roster` for the users and channels that it denoted in `base`. Also returns the users
@@ -284,8 +310,9 @@ async fn apply_roster(
             hidden_row_count,
         }
     };
-    let submit_empty_roster = async |skipped_users| {
-        let revision = caller.submit_command(&key, empty_command.clone()).await?;
+    let submit_empty_roster = async |skipped_users, superseded_reports| {
+        let request = Request { superseded_reports, ..Request::new(&key, empty_command.clone()) };
+        let revision = caller.submit_request(request).await?;
         let lagging_version =
             block_in_place(|| find_lagging_version(&caller.get_state(), &roster, revision));
         Ok(Json(RosterAcknowledgement {
@@ -300,7 +327,7 @@ async fn apply_roster(
             authorize_retry(&caller, &caller.get_state(), revision.version)?;
             Ok(Json(acknowledge(revision, None)))
         }
-        Err(error) => submit_empty_roster(None).await.or(Err(error)),
+        Err(error) => submit_empty_roster(None, BTreeMap::new()).await.or(Err(error)),
     };
 
     let state = caller.read_state().await?;
@@ -324,6 +351,9 @@ async fn apply_roster(
     query.require_matching_names(&plan.preview, || {
         SafetyRisks::from_operations(&state, plan.get_operations()).describe_risks()
     })?;
+    let superseded_reports = block_in_place(|| {
+        query.build_superseded_reports(&caller, &roster, &state, &plan, &skipped_users)
+    });
     let operations = plan.into_operations().map_err(HttpError::invalid)?;
     let submission = async {
         if operations.is_empty() {
@@ -335,7 +365,7 @@ async fn apply_roster(
                     revision.version
                 )));
             }
-            return submit_empty_roster(Some(skipped_users)).await;
+            return submit_empty_roster(Some(skipped_users), superseded_reports).await;
         }
         let request = ChangeRequest {
             key: key.clone(),
@@ -350,8 +380,9 @@ async fn apply_roster(
             _ => ConflictRule::SkipSuperseded,
         };
         let template = ChangeCommand { conflict_rule: conflict_rule.into(), ..template.clone() };
-        let Acknowledgement { version, lineage, .. } =
-            submit_change(&caller, request, template).await?;
+        let command = build_change_command(&caller, request, template).await?;
+        let request = Request { superseded_reports, ..Request::new(&key, command) };
+        let Revision { lineage, version } = caller.submit_request(request).await?;
         skipped_users.extend(list_omitted_users(&caller.get_state(), version, &operations));
         Ok(Json(acknowledge(Revision { lineage, version }, Some(skipped_users))))
     };

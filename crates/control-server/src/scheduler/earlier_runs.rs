@@ -50,17 +50,27 @@ pub fn find_prerequisites(
     Some((prerequisites.into_iter().map(|(id, _)| id.clone()).collect(), after))
 }
 
-/// The memberships that a run sets, at once or at its confirmation.
+/// The memberships that a run or a roster sets, at once or at its confirmation.
 pub enum Assignments {
     Roster(HashSet<UserId>, RosterScope),
-    /// The user and the source channel of each move.
+    /// The user and the source channel of each move, and of each leave with a join.
     Moves(HashSet<(UserId, ChannelId)>),
 }
 
 impl Assignments {
     pub fn from_batch(snapshot: &Snapshot, batch: &[Operation]) -> Self {
-        let moves = batch.iter().filter(|operation| matches!(operation, Operation::Move(_)));
-        Self::Moves(moves.filter_map(|operation| find_membership(snapshot, operation)).collect())
+        let joins = batch.iter().filter_map(|operation| match operation {
+            Operation::Join(join) => Some(snapshot.find_user(&join.user)?.id),
+            _ => None,
+        });
+        let joining_users = HashSet::<_>::from_iter(joins);
+        let sources = batch.iter().filter_map(|operation| {
+            find_membership(snapshot, operation).filter(|(user, _)| match operation {
+                Operation::Leave(_) => joining_users.contains(user),
+                _ => matches!(operation, Operation::Move(_)),
+            })
+        });
+        Self::Moves(sources.collect())
     }
 
     fn supersedes_operation(&self, snapshot: &Snapshot, operation: &Operation) -> bool {
@@ -85,20 +95,23 @@ impl Assignments {
         }
     }
 
-    /// Returns `ScheduledRun::superseded_reports` for the run of `schedule`.
+    /// Returns `ScheduledRun::superseded_reports` for the runs that `is_selected` accepts. The
+    /// reports name `source` as the cause.
     pub fn build_superseded_reports(
         &self,
         state: &NodeState,
-        schedule: &ScheduledChange,
-        prerequisite_ids: &[String],
+        limit: SiteLimit,
+        source: &str,
+        is_selected: impl Fn(&ScheduledChange) -> bool,
     ) -> BTreeMap<String, Vec<u8>> {
-        let limit = SiteLimit { actor: &schedule.actor, sites: &schedule.sites };
         let runs = list_unconfirmed_runs(state).into_iter();
         let mut reports = BTreeMap::new();
         // The memberships that only a superseded move would have created.
         let mut cancelled_memberships = HashSet::new();
-        for run in runs.filter(|run| !prerequisite_ids.contains(&run.id)) {
-            let (mut report, mut is_changed) = (RunReport::load(run), false);
+        for run in runs.filter(|run| is_selected(run)) {
+            let mut report = RunReport::default();
+            let max_line_count =
+                MAX_SKIPPED_LINE_COUNT.saturating_sub(RunReport::load(run).skipped.len());
             apply_held_back(run, state, &mut apply_prerequisites(run, state), |step| {
                 let is_dependent = !matches!(step.operation, Operation::Join(_))
                     && find_membership(step.before, step.operation)
@@ -113,15 +126,13 @@ impl Assignments {
                         .filter(|_| step.is_outstanding),
                 );
                 // One that is not outstanding would be again if its user returned to the channel.
-                is_changed |= report.superseded_indexes.insert(step.index);
-                if step.is_outstanding && report.skipped.len() < MAX_SKIPPED_LINE_COUNT {
-                    report.skipped.push(format!(
-                        "{}: superseded by scheduled change {}",
-                        describe_operation(step.operation),
-                        schedule.id
-                    ));
+                report.superseded_indexes.insert(step.index);
+                if step.is_outstanding && report.skipped.len() < max_line_count {
+                    let description = describe_operation(step.operation);
+                    report.skipped.push(format!("{description}: superseded by {source}"));
                 }
             });
+            let is_changed = !report.superseded_indexes.is_empty();
             reports.extend(is_changed.then(|| (run.id.clone(), encode_json(&report).into())));
         }
         reports

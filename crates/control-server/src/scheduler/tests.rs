@@ -516,6 +516,34 @@ fn later_move_supersedes_a_held_back_move_from_the_same_channel() {
 }
 
 #[test]
+fn later_leave_with_a_join_supersedes_a_held_back_move_from_the_same_channel() {
+    let mut state = create_state();
+    state.schedule_batch("first", &[Operation::move_user("Anna", "Lift", "Yard")]);
+    let batch = [Operation::leave_channel("Anna", "Lift"), join_channel("Anna", "Gate")];
+    state.schedule_batch("second", &batch);
+    for id in ["first", "second"] {
+        state.complete_run(id);
+    }
+    state.confirm_run("first");
+    state.confirm_run("second");
+    let members = ["Lift", "Gate", "Yard"].map(|name| state.describe_members(name));
+    assert_eq!(members, ["Bo (2)", "Anna (1)", "Cy (3)"]);
+}
+
+#[test]
+fn concurrent_requests_keep_the_supersessions_of_each_other() {
+    let mut state = create_state();
+    state.schedule_roster("first", "Anna;1;Gate\nBo;2;Gate");
+    state.schedule_roster("second", "Anna;1;Lift");
+    state.schedule_roster("third", "Bo;2;Lift");
+    state.complete_run("first");
+    for run in ["second", "third"].map(|id| prepare_run(&state, &state.schedules.records[id])) {
+        state.apply_command(Command::RunScheduled(run.unwrap())).unwrap();
+    }
+    assert_eq!(list_outstanding_operations(&state.schedules.records["first"], &state), []);
+}
+
+#[test]
 fn run_is_prepared_again_after_the_confirmation_of_a_move_that_it_supersedes() {
     let mut state = create_state();
     state.schedule_roster("first", "Anna;1;Yard");

@@ -95,6 +95,7 @@ impl State {
         let Revision { lineage, version } = self.snapshot.revision;
         let (next_version, previous_principals) = (version.0 + 1, self.principals.clone());
         let Self { snapshot, principals, sessions, enrolments, schedules, .. } = self;
+        schedules.extend_reports(&request.superseded_reports);
         let mut is_revocation = false;
         let mut summary = match command {
             Command::Change(command) => return self.execute_change(request, command),
@@ -322,8 +323,13 @@ impl State {
         if request.has_version_3_rules() {
             superseded_reports.keys().try_for_each(|id| self.schedules.check_held_back(id))?;
         }
-        let mut result =
-            ScheduleResult { time_ms: request.time_ms, version: None, held_back, error, report };
+        let mut result = ScheduleResult {
+            time_ms: request.time_ms,
+            held_back,
+            error,
+            report,
+            ..Default::default()
+        };
         // The change's delta lists the schedules that remain pending.
         self.schedules.records.remove(&id);
         if let Some(change) = change {
@@ -340,9 +346,7 @@ impl State {
             }
         }
         if request.has_version_3_rules() && result.error.is_none() {
-            for (id, report) in superseded_reports {
-                self.schedules.replace_report(&id, report.into());
-            }
+            self.schedules.extend_reports(&superseded_reports);
         }
         if result.version.is_none() {
             self.publish_revocation(request);

@@ -169,6 +169,9 @@ pub struct ScheduleResult {
     /// Opaque to the state machine: the server's details of the run.
     #[prost(bytes = "bytes", tag = 5)]
     pub report: Bytes,
+    /// Opaque too: what each later request has superseded of `held_back`.
+    #[prost(bytes = "bytes", repeated, tag = 6)]
+    pub report_additions: Vec<Bytes>,
 }
 
 /// One routing change.

@@ -1,5 +1,6 @@
 //! Scheduled changes. The state records the run, so a schedule applies exactly once.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -198,9 +199,14 @@ impl Schedules {
         Arc::make_mut(self.records.get_mut(id)?).result.as_mut()
     }
 
-    pub(super) fn replace_report(&mut self, id: &str, report: Bytes) {
-        if let Some(result) = self.find_result_mut(id) {
-            result.report = report;
+    /// Ignores a schedule that was confirmed or dismissed after `additions` were derived.
+    pub(super) fn extend_reports(&mut self, additions: &BTreeMap<String, Vec<u8>>) {
+        for (id, addition) in additions {
+            if let Some(result) = self.find_result_mut(id)
+                && result.held_back.is_some()
+            {
+                result.report_additions.push(addition.clone().into());
+            }
         }
     }
 

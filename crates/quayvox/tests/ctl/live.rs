@@ -185,6 +185,31 @@ fn confirmation_is_needed_for_headsets_that_may_be_behind_a_cut_off_relay() {
 }
 
 #[test]
+fn roster_that_applies_at_once_supersedes_the_held_back_moves_of_its_users() {
+    let (cluster, _headsets) = start_crane_crew(&[]);
+    let apply_roster = |rows: &str, options: &str| {
+        std::fs::write(cluster.get_path("roster.csv"), format!("Navn;Kanal\n{rows}")).unwrap();
+        cluster.run_line(format!("roster apply roster.csv {options}").trim_end())
+    };
+    let count_operations = || {
+        let schedule = &cluster.run_line("schedule list")[0];
+        ["held_back", "skipped"].map(|field| schedule[field].as_array().unwrap().len())
+    };
+    let preview_version = cluster.run_line("user add Cy")["version"].clone();
+    let due_at = Timestamp::now() + Duration::from_secs(5);
+    apply_roster("Anna;Yard\nBo;Yard", &format!("--at {due_at}"));
+    cluster.wait_for_result("schedule list", |schedules| schedules[0]["held_back"][1].is_object());
+    // The schedule ran after this roster's preview.
+    apply_roster("Anna;Crane", &format!("--base-version {preview_version}"));
+    assert_eq!(count_operations(), [2, 0]);
+    apply_roster("Anna;Crane\nCy;Yard", "");
+    assert_eq!(count_operations(), [1, 1]);
+    // This roster changes no route.
+    apply_roster("Bo;Crane", "");
+    assert_eq!(count_operations(), [0, 2]);
+}
+
+#[test]
 fn held_back_moves_apply_after_one_was_made_by_hand_and_a_rename() {
     let (cluster, _headsets) = start_crane_crew(&[]);
     std::fs::write(cluster.get_path("roster.csv"), "Navn;Kanal\nAnna;Yard\nBo;Yard").unwrap();

@@ -169,6 +169,8 @@ pub(crate) enum Observation {
     SessionChanged(ConnectionId, SessionState),
     SessionRoamed(ConnectionId, SocketAddr),
     SessionExpired(ConnectionId),
+    /// The user's headset with this device tag has announced a power-off or a sign-out.
+    HeadsetDeparted(UserId, u8),
     TappedFrames(Vec<(StoredFrame, quayvox_protocol::recording::EvidenceLevel)>),
     TrunkChanged(NodeId, TrunkState),
     Traffic {

@@ -889,3 +889,36 @@ fn a_power_off_whose_close_is_lost_does_not_alarm_a_later_joiner() {
     testbed.advance_millis(4000);
     assert_eq!(testbed.get_alarms(THIRD), []);
 }
+
+#[test]
+fn a_joiner_is_warned_of_an_earlier_member_only_if_that_one_announced_no_power_off() {
+    // The members' primary relays differ, so one of each pair is the joiner's standby.
+    for member in [SIGNALLER, DRIVER] {
+        for is_planned in [false, true] {
+            let mut testbed = start_lift(3, 0);
+            assert_ne!(testbed.get_primary_index(SIGNALLER), testbed.get_primary_index(DRIVER));
+            if is_planned {
+                power_off(&mut testbed, member);
+            }
+            testbed.set_link_state(member, LinkState::Down);
+            testbed.advance_millis(20_000);
+            testbed.apply_change([move_to_crane(THIRD)]);
+            testbed.advance_millis(1700);
+            let expected = Vec::from_iter((!is_planned).then(|| format!("user-{member}")));
+            assert_eq!(list_lost_members(&testbed, THIRD), expected);
+        }
+    }
+}
+
+#[test]
+fn a_lift_that_is_assembled_around_a_lost_member_alarms() {
+    for is_listen_only in [false, true] {
+        let mut testbed = Testbed::start(2);
+        testbed.set_link_state(DRIVER, LinkState::Down);
+        testbed.advance_millis(4000);
+        testbed.apply_change([Operation::join_channel("user-1", "crane", is_listen_only)]);
+        testbed.apply_change([move_to_crane(SIGNALLER)]);
+        testbed.advance_millis(1700);
+        assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
+    }
+}

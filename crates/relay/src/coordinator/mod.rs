@@ -143,6 +143,9 @@ impl Coordinator {
             Observation::SessionChanged(connection, state) => {
                 self.update_session_state(now, connection, state)
             }
+            Observation::HeadsetDeparted(user, device_tag) => {
+                self.record_departure(now, user, device_tag)
+            }
             Observation::SessionRoamed(connection, address) => {
                 self.outbox.events.push_back(RelayEvent::HeadsetRoamed { connection, address });
             }

@@ -40,6 +40,8 @@ pub(super) struct AttachedSession {
     pub state: SessionState,
     /// It took the place of a session whose datagrams were arriving.
     pub replaces_live_session: bool,
+    /// When the headset last announced a power-off or a sign-out on a safety-critical channel.
+    pub departed_at: Option<LocalTime>,
     pub channels: ChannelList,
     /// The base of the next view update.
     pub sent_view: Option<View>,
@@ -238,6 +240,7 @@ impl Coordinator {
             address,
             state: SessionState { is_reachable: true, applied, ..SessionState::default() },
             replaces_live_session,
+            departed_at: None,
             channels: ChannelList::new(),
             sent_view: None,
             sent_alert_channels: Default::default(),
@@ -461,7 +464,7 @@ impl Coordinator {
             self.sessions.view_deadlines.remove(&connection);
         }
         if previous.is_reachable && !state.is_reachable {
-            self.sessions.contact_loss_times.insert(user, now);
+            self.record_contact_loss(now, connection);
         }
         if state.is_reachable != previous.is_reachable
             || state.has_received_datagram != previous.has_received_datagram

@@ -18,8 +18,33 @@ pub(super) type TimedOutSessions = BTreeMap<(UserId, u8), SessionReport>;
 
 /// After this long without contact, a user more likely has ended the shift without a power-off.
 const LOST_CONTACT_LIFETIME: Duration = Duration::from_secs(300);
+/// A session becomes unreachable within this time after its headset has announced a power-off.
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Coordinator {
+    /// The silence that follows is planned, even if the close of the session is lost.
+    pub(super) fn record_departure(&mut self, now: LocalTime, user: UserId, device_tag: u8) {
+        let Some(user) = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user))
+        else {
+            return;
+        };
+        self.sessions.contact_loss_times.remove(&user.id);
+        for connection in Vec::from_iter(self.sessions.iter_connections(user.id)) {
+            if let Some(session) = self.sessions.by_connection.get_mut(&connection)
+                && get_device_tag(user, (session.subject, session.headset)) == device_tag
+            {
+                session.departed_at = Some(now);
+            }
+        }
+    }
+
+    pub(super) fn record_contact_loss(&mut self, now: LocalTime, connection: ConnectionId) {
+        let session = &self.sessions.by_connection[&connection];
+        if session.departed_at.is_none_or(|time| now - time >= DEPARTURE_TIMEOUT) {
+            self.sessions.contact_loss_times.insert(session.user, now);
+        }
+    }
+
     /// Returns whether a headset of `user` has lately become unreachable without ending its session.
     pub(super) fn has_lost_contact(&self, now: LocalTime, user: UserId) -> bool {
         let lost_at = self.sessions.contact_loss_times.get(&user);

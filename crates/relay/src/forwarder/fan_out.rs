@@ -18,7 +18,8 @@ use super::trunk_table::OutgoingFrame;
 use super::{Forwarder, supervision};
 use crate::DropReason;
 use crate::worker::{
-    LineLevel, Origin, Paths, SpeechClass, StoredFrame, TRUNK_WORKER, Transfer, TrunkId,
+    LineLevel, Observation, Origin, Paths, SpeechClass, StoredFrame, TRUNK_WORKER, Transfer,
+    TrunkId,
 };
 
 /// A talker who is left out is told so for one in this many frames.
@@ -166,6 +167,10 @@ impl Forwarder {
     ) -> Result<(), DropReason> {
         let is_recent_departure =
             self.supervision.insert_record(now, record, origin.paths, &self.snapshot)?;
+        if is_recent_departure && is_from_network {
+            let (user, device_tag) = (record.route.talker, record.stream.get_device_tag());
+            self.observations.push_back(Observation::HeadsetDeparted(user, device_tag));
+        }
         let Some(channel) = self.table.channels.get(&record.route.channel) else { return Ok(()) };
         // Above `MAX_SUPERVISED_HEADSETS`, no headset asks for records.
         if is_recent_departure {

@@ -339,13 +339,7 @@ impl SupervisedChannel {
             && revision.map(|revision| revision.version) >= joined_at;
         let is_newly_joined = std::mem::take(&mut self.is_newly_joined);
         let is_new = |user: &UserId| {
-            // An earlier member may have ended the shift with a power-off whose close was lost.
-            let has_joined_too = is_newly_joined
-                && channel.get_speak_right(*user).is_some_and(|right| {
-                    Some(right.speak_since)
-                        >= joined_at.or(revision.map(|revision| revision.version))
-                });
-            *user != own.user && (has_joined_too || is_current && !self.is_reported(*user))
+            *user != own.user && (is_newly_joined || is_current && !self.is_reported(*user))
         };
         let lost_users =
             Vec::from_iter(report.lost_members.iter().copied().map(UserId).filter(is_new));

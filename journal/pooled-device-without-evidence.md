@@ -20,4 +20,5 @@ holder who presents a badge out of coverage.
 **Tests.** `a_pooled_device_with_an_unwritable_state_file_keeps_its_routes_without_a_majority` and
 `a_reassigned_badge_locks_an_offline_device` are expected failures in `crates/headset/tests/engine/known_issues.rs`.
 
-**A second reading** found an untried fix: a read-only state file still has the badge's digest, so presenting the badge could unlock the device.
+**A second reading** found that a read-only state file can still have the badge's digest. [That case is fixed](read-only-state-keeps-device-locked.md).
+The argument holds for a file that is damaged, or was read-only at the sign-in, as in the expected failure.

@@ -184,14 +184,21 @@ impl Headset {
         transmitter.release_talk(now, &mut context);
     }
 
-    /// A pooled device returns to `HeadsetConfig::talk_mode` when it loses its holder.
+    /// A pooled device returns to `HeadsetConfig::talk_mode` when its holder changes.
     pub fn get_talk_mode(&self) -> TalkMode {
         self.transmitter.get_mode()
     }
 
+    /// If `now` is not after the latest emergency, the command was queued, and the mode applies to it.
     pub fn set_talk_mode(&mut self, now: LocalTime, talk_mode: TalkMode) {
+        self.lock.keeps_talk_mode =
+            self.requests.has_request(RequestKind::SignIn) || self.lock.is_view_pending();
         let (transmitter, mut context) = self.borrow_transmitter();
+        let enables_voice = transmitter.get_mode() == TalkMode::Off && talk_mode != TalkMode::Off;
         transmitter.set_mode(now, talk_mode, &mut context);
+        if enables_voice {
+            transmitter.resume_overtaking_emergency(now, &mut context);
+        }
     }
 
     /// Routes the microphone back to this user for 3 s, then emits `RadioCheckCompleted`.
@@ -340,6 +347,7 @@ impl Headset {
         let badge = validate_text(badge)?;
         self.require_pooled()?;
         self.lock.record_badge(&badge, self.rng.random());
+        self.lock.keeps_talk_mode = false;
         if !self.lone_worker.get_record().is_warning {
             self.record_activity(now);
         }

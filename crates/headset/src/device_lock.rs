@@ -66,9 +66,20 @@ pub(crate) enum HoldingChange {
 }
 
 impl LockRecord {
-    /// Replaces a record that may lack a lock.
-    pub fn create_signed_out() -> Self {
-        Self { unresolved_count: 1, has_signed_out: true, ..Self::default() }
+    /// Assumes that a sign-in and a sign-out have followed this record and were lost. The accepted
+    /// badge still unlocks the holding that it began.
+    pub fn mark_outdated(&mut self) {
+        if self.accepted_version.max(self.continued_version) != self.applied_version {
+            // No view has shown the user and the `badge_serial` of the accepted badge.
+            *self = Self::default();
+        }
+        self.unresolved_count = self.unresolved_count.saturating_add(1);
+        self.record_sign_out();
+    }
+
+    fn record_sign_out(&mut self) {
+        self.last_digest.clear();
+        (self.has_signed_out, self.resumed_owner) = (true, None);
     }
 }
 
@@ -80,6 +91,8 @@ pub(crate) struct DeviceLock {
     /// Each holder starts with no talk channel, until the shell selects one.
     pub suspends_selection: bool,
     pub has_selection_reset: bool,
+    /// The talk mode was set during the latest sign-in, so it is the next holder's own.
+    pub keeps_talk_mode: bool,
 }
 
 impl DeviceLock {
@@ -90,6 +103,7 @@ impl DeviceLock {
             was_locked_since_pong: false,
             suspends_selection: false,
             has_selection_reset: false,
+            keeps_talk_mode: false,
         }
     }
 
@@ -127,6 +141,11 @@ impl DeviceLock {
         view.user.id != self.device && self.record.applied_version >= self.record.accepted_version
     }
 
+    /// Returns whether an accepted request is not yet in the view.
+    pub fn is_view_pending(&self) -> bool {
+        self.get_device_version().0 > self.record.applied_version
+    }
+
     /// Returns the last known change of the holder.
     pub fn get_device_version(&self) -> Version {
         let record = &self.record;
@@ -156,8 +175,7 @@ impl DeviceLock {
 
     /// Returns the request for `find_resumed_owner`, unless a sign-in is already accepted.
     pub fn start_resumption(&mut self) -> Option<RequestAction> {
-        let is_current = self.get_device_version().0 == self.record.applied_version;
-        let owner = self.find_resumed_owner().filter(|_| is_current)?;
+        let owner = self.find_resumed_owner().filter(|_| !self.is_view_pending())?;
         self.record.has_unresolved_resumption = true;
         Some(RequestAction::ResumeHolding(owner))
     }
@@ -214,8 +232,7 @@ impl DeviceLock {
     }
 
     pub fn record_sign_out(&mut self) {
-        self.record.last_digest.clear();
-        (self.record.has_signed_out, self.record.resumed_owner) = (true, None);
+        self.record.record_sign_out();
     }
 
     /// `is_signing_in` is whether a further sign-in is queued.
@@ -272,12 +289,17 @@ impl DeviceLock {
             return None;
         }
         let previous_owner = self.find_badge_owner();
-        self.record.acting_user = view.user.id.0;
+        let previous_user = std::mem::replace(&mut self.record.acting_user, view.user.id.0);
         let previous_serial = self.record.badge_serial.replace(view.user.badge_serial);
         if version.0 == self.record.applied_version {
             // A record of an earlier release has no serial.
             let may_have_changed = view.user.badge_serial > 1 && view.user.changed_at > version;
-            if previous_serial.map_or(may_have_changed, |serial| serial != view.user.badge_serial)
+            // A forced recovery can give the version to the sign-in of another user.
+            let is_foreign = ![0, view.user.id.0].contains(&previous_user)
+                && (self.record.has_signed_out || self.needs_contact_check());
+            if (is_foreign
+                || previous_serial
+                    .map_or(may_have_changed, |serial| serial != view.user.badge_serial))
                 && version.0 == self.record.accepted_version
             {
                 self.invalidate_accepted_badge();
@@ -333,4 +355,28 @@ fn a_record_without_a_serial_keeps_its_badge_only_if_that_cannot_have_changed() 
         lock.is_accepted_badge("temp")
     });
     assert_eq!(results, [true, true, false]);
+}
+
+#[test]
+fn an_outdated_record_accepts_its_badge_only_for_the_user_and_serial_that_it_has_seen() {
+    use quayvox_routing::{Operation, Snapshot};
+    let change = Operation::add_user("anna").into();
+    let snapshot = Snapshot::default().apply_change(&change).unwrap().snapshot;
+    let mut view = snapshot.build_view(UserId(1)).unwrap();
+    std::sync::Arc::make_mut(&mut view.user).holding_changed_at = Version(5);
+    // A forced recovery can give version 5 to another user's sign-in.
+    let results = [(1, 5), (3, 5), (2, 4)].map(|(acting_user, applied_version)| {
+        let badge_serial = Some(view.user.badge_serial);
+        let record =
+            LockRecord { acting_user, applied_version, badge_serial, ..Default::default() };
+        let mut lock = DeviceLock::new(UserId(2), &record);
+        let result = RequestResult::Accepted(Version(5));
+        lock.record_result(&RequestAction::SignIn("temp".into()), &result, false);
+        lock.record.mark_outdated();
+        lock.apply_view(&view, false);
+        assert_eq!(lock.get_wearer(&view), None);
+        lock.record_badge("temp", 0);
+        lock.get_wearer(&view)
+    });
+    assert_eq!(results, [Some(UserId(1)), None, None]);
 }

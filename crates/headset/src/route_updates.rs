@@ -214,10 +214,15 @@ impl Headset {
         };
         self.emergencies.discard_received_alerts();
         self.update_siren(now);
-        if previous.user.kind != UserKind::Device {
-            let talk_mode = self.config.talk_mode;
-            let (transmitter, mut context) = self.borrow_transmitter();
+        let had_holder = previous.user.kind != UserKind::Device;
+        let keeps_talk_mode =
+            std::mem::take(&mut self.lock.keeps_talk_mode) || change == HoldingChange::Continued;
+        let talk_mode = self.config.talk_mode;
+        let (transmitter, mut context) = self.borrow_transmitter();
+        if had_holder {
             transmitter.close_emergency_microphone(now, &mut context);
+        }
+        if had_holder || !keeps_talk_mode {
             transmitter.set_mode(now, talk_mode, &mut context);
         }
     }

@@ -34,9 +34,12 @@ pub(super) struct SiteSelector {
     pub discovery_queue: Vec<NodeId>,
     /// `None` if discovery is off.
     next_discovery_at: Option<LocalTime>,
-    /// Replaces `next_discovery_at` if no relay of a site answers. The interval doubles.
+    /// Replaces `next_discovery_at` if no relay of a site answers. The interval doubles with each
+    /// consecutive failure.
     discovery_retry_at: LocalTime,
     discovery_retry_interval: Duration,
+    /// No relay of some site has answered since the latest discovery began.
+    has_discovery_failed: bool,
     next_alert_discovery_at: LocalTime,
     /// The configured site, which the headset prefers whenever it is near.
     home_site: SiteId,
@@ -58,6 +61,7 @@ impl SiteSelector {
             next_discovery_at: config.discovers_site.then(LocalTime::default),
             discovery_retry_at: LocalTime::default(),
             discovery_retry_interval: FIRST_HOME_PROBE_INTERVAL,
+            has_discovery_failed: false,
             next_alert_discovery_at: LocalTime::default(),
             home_site: config.site,
             left_home_at: LocalTime::default(),
@@ -133,6 +137,7 @@ impl SiteSelector {
         match relays.skip_while(|relay| *relay != failed_relay).nth(1) {
             Some(relay) => self.discovery_queue.push(relay),
             None => {
+                self.has_discovery_failed = true;
                 self.next_discovery_at =
                     self.next_discovery_at.map(|time| time.min(self.discovery_retry_at))
             }
@@ -191,8 +196,12 @@ impl Connections {
             self.sites.set_site(site);
             self.sites.discovery_queue.clear();
             self.sites.next_discovery_at = Some(now);
+            self.sites.has_discovery_failed = false;
         } else if now >= next_discovery_at {
             self.sites.next_discovery_at = Some(now + DISCOVERY_INTERVAL);
+            if !std::mem::take(&mut self.sites.has_discovery_failed) {
+                self.sites.discovery_retry_interval = FIRST_HOME_PROBE_INTERVAL;
+            }
             let interval = (self.sites.discovery_retry_interval * 2).min(DISCOVERY_INTERVAL);
             (self.sites.discovery_retry_at, self.sites.discovery_retry_interval) =
                 (now + interval, interval);

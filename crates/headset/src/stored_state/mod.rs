@@ -7,7 +7,6 @@ use std::time::Duration;
 use quayvox_protocol::time::LocalTime;
 
 use crate::HeadsetConfig;
-use crate::device_lock::LockRecord;
 pub(crate) use record::StateRecord;
 pub use record::{DecodeStateError, StoredState};
 
@@ -44,7 +43,8 @@ impl StateStore {
         }
         if is_outdated {
             // Any write makes the storage valid again, so the record itself must show the loss.
-            (record.lock, record.is_selection_outdated) = (LockRecord::create_signed_out(), true);
+            record.lock.mark_outdated();
+            record.is_selection_outdated = true;
         }
         Self { record, is_outdated, has_storage, ..Self::default() }
     }

@@ -368,6 +368,9 @@ impl Transmitter {
             Ok(route) => self.sender.start_burst(route, Trigger::RadioCheck, context),
             Err(error) => self.warn_talker(Err(error), context),
         }
+        if !self.emergency_microphone.is_closed() {
+            self.resume_overtaking_emergency(now, context);
+        }
         self.update_emergency(now.max(context.input_at), context);
     }
 
@@ -382,7 +385,18 @@ impl Transmitter {
             self.sender.flush_burst(context);
         }
         self.emergency_microphone.request_opening(now);
-        self.update_emergency(now, context);
+        self.update_emergency(now.max(context.input_at), context);
+    }
+
+    /// Gives the microphone to an emergency that has overtaken the queued command of `received_at`.
+    pub fn resume_overtaking_emergency(
+        &mut self,
+        received_at: LocalTime,
+        context: &mut TalkContext,
+    ) {
+        if received_at <= self.emergency_raised_at {
+            self.open_emergency_microphone(self.emergency_raised_at, context);
+        }
     }
 
     /// Starts or ends the burst of an emergency's open microphone.

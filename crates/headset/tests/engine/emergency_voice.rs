@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quayvox_headset::{Cue, TalkError};
+use quayvox_headset::{Cue, TalkError, TalkMode};
 use quayvox_routing::operation::UpdateUser;
 use quayvox_routing::{ChannelId, Operation, SiteId, UserId};
 
@@ -237,4 +237,50 @@ fn the_age_of_an_undelivered_alert_includes_the_time_in_which_its_sender_was_off
     testbed.advance_millis(2000);
     let age_ms = testbed.clients[DISPATCHER].engine.get_status(testbed.now).alerts[0].age_ms;
     assert!(age_ms >= 11_000, "known issue: age_ms is {age_ms}, 12100 ms after the press");
+}
+
+/// A shell executes a queued talk command later, with the time of its arrival.
+#[test]
+fn an_emergency_that_overtakes_a_mode_or_a_radio_check_keeps_its_voice() {
+    let sent_counts = [(true, 0), (true, 10), (false, 0), (false, 10)].map(|(is_off, gap_ms)| {
+        let mut testbed = start_testbed();
+        testbed.set_talk_mode(TALKER, if is_off { TalkMode::Off } else { TalkMode::PushToTalk });
+        let received_at = testbed.now;
+        testbed.advance_millis(gap_ms);
+        raise_emergency(&mut testbed, 100);
+        let engine = &mut testbed.clients[TALKER].engine;
+        match is_off {
+            true => engine.set_talk_mode(received_at, TalkMode::PushToTalk),
+            false => engine.start_radio_check(received_at),
+        }
+        testbed.advance_millis(2500);
+        count_played(&testbed, DISPATCHER, ALERT)
+    });
+    assert!(sent_counts.iter().all(|count| *count > 100), "{sent_counts:?}");
+}
+
+#[test]
+fn a_mode_that_follows_a_listen_only_emergency_opens_no_microphone() {
+    let mut testbed = start_testbed();
+    testbed.set_talk_mode(TALKER, TalkMode::Off);
+    raise_emergency(&mut testbed, 100);
+    testbed.set_talk_mode(TALKER, TalkMode::PushToTalk);
+    testbed.advance_millis(1000);
+    assert_eq!(testbed.clients[TALKER].iter_captured().count(), 0);
+}
+
+#[test]
+fn a_failed_discovery_is_repeated_soon_after_successful_ones() {
+    let mut testbed = Testbed::start_with_relays(1, 1);
+    testbed.step_duration = Duration::from_micros(2500);
+    // Both relays are remote, so a discovery runs every 300 s.
+    testbed.clients[TALKER].site = SiteId(2);
+    testbed.restart_client(TALKER);
+    testbed.advance_millis(890_000);
+    testbed.kill_relay(1);
+    testbed.clients[TALKER].site = SiteId(1);
+    testbed.advance_millis(15_000);
+    testbed.start_relay(1);
+    testbed.advance_millis(20_000);
+    assert_eq!(testbed.clients[TALKER].engine.get_status(testbed.now).site, SiteId(1));
 }

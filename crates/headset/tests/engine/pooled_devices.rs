@@ -639,3 +639,85 @@ fn a_holder_who_signs_in_after_the_units_emergency_hears_the_answer() {
     testbed.clients[LASHER].engine.answer_emergency(testbed.now, sender).unwrap();
     assert_eq!(testbed.find_listeners(LASHER), [UNIT]);
 }
+
+#[test]
+fn a_sign_in_resets_a_talk_mode_that_was_set_before_the_badge() {
+    let sign_ins: [fn(&mut Testbed); 2] = [
+        |testbed| present_badge(testbed, "bo", 1000),
+        |testbed| {
+            testbed.apply_change([SignIn { device: "unit".into(), user: "bo".into() }.into()])
+        },
+    ];
+    for sign_in in sign_ins {
+        let mut testbed = start_testbed();
+        testbed.clients[UNIT].engine.sign_out(testbed.now).unwrap();
+        testbed.advance_millis(1000);
+        testbed.set_talk_mode(UNIT, TalkMode::OpenMicrophone);
+        sign_in(&mut testbed);
+        assert_eq!(get_holder_name(&testbed), Some("bo"));
+        assert_eq!(testbed.clients[UNIT].iter_captured().count(), 0);
+        assert_eq!(find_partners(&mut testbed), [LASHER]);
+    }
+}
+
+#[test]
+fn a_talk_mode_that_follows_the_badge_of_a_vacant_unit_outlasts_the_sign_in() {
+    let mut testbed = start_testbed();
+    testbed.clients[UNIT].engine.sign_out(testbed.now).unwrap();
+    testbed.advance_millis(1000);
+    present_badge(&mut testbed, "bo", 0);
+    testbed.set_talk_mode(UNIT, TalkMode::Off);
+    testbed.advance_millis(1000);
+    assert_eq!(get_holder_name(&testbed), Some("bo"));
+    assert_eq!(testbed.clients[UNIT].engine.get_talk_mode(), TalkMode::Off);
+}
+
+/// `lose_changes` runs while the state file is read-only. The unit then restarts with no majority.
+fn restart_with_read_only_state(lose_changes: fn(&mut Testbed)) -> Testbed {
+    let mut testbed = start_testbed();
+    testbed.clients[UNIT].is_storage_writable = false;
+    lose_changes(&mut testbed);
+    testbed.is_control_up = false;
+    testbed.clients[UNIT].stored_state.mark_outdated();
+    testbed.restart_client(UNIT);
+    testbed.clients[UNIT].is_storage_writable = false;
+    testbed
+}
+
+#[test]
+fn the_holders_badge_unlocks_a_unit_with_a_read_only_state_without_a_majority() {
+    let mut testbed = restart_with_read_only_state(|_| {});
+    testbed.advance_millis(1500);
+    assert_eq!(find_partners(&mut testbed), [0; 0]);
+    present_badge(&mut testbed, "bo", 4000);
+    assert_eq!(find_partners(&mut testbed), [0; 0]);
+    present_badge(&mut testbed, "anna", 4000);
+    assert_eq!(find_partners(&mut testbed), [DRIVER]);
+    testbed.is_control_up = true;
+    testbed.advance_millis(15_000);
+    assert_eq!(find_partners(&mut testbed), [DRIVER]);
+}
+
+#[test]
+fn a_read_only_state_unlocks_nothing_after_a_lost_change_of_the_holder_or_badge() {
+    let changes: [fn(&mut Testbed); 4] = [
+        |testbed| present_badge(testbed, "bo", 1000),
+        |testbed| {
+            testbed.apply_change([SignIn { device: "unit".into(), user: "bo".into() }.into()])
+        },
+        |testbed| testbed.assign_badge("anna", "new-badge"),
+        |testbed| {
+            testbed.clients[UNIT].engine.sign_out(testbed.now).unwrap();
+            testbed.advance_millis(1000);
+        },
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        // The badge precedes or follows the first view.
+        for delay_ms in [0, 1500] {
+            let mut testbed = restart_with_read_only_state(change);
+            testbed.advance_millis(delay_ms);
+            present_badge(&mut testbed, "anna", 4000);
+            assert_eq!(find_partners(&mut testbed), [0; 0], "change {index}, {delay_ms} ms");
+        }
+    }
+}

@@ -44,9 +44,18 @@ fn run_small_sweep(overrides: &[&str]) -> quayvox_harness::Report {
     report
 }
 
-/// The same limit on each seed is a known issue.
 #[test]
 fn a_wan_delay_of_100_ms_leaves_most_frames_on_time() {
+    let report = run_small_sweep(&[
+        "duration_s=20",
+        "network.wan.delay_median_ms=100",
+        "network.wan.delay_p99_ms=133",
+    ]);
+    assert!(report.on_time_percent.cross_site.unwrap() >= 85.0);
+}
+
+#[test]
+fn a_wan_delay_of_100_ms_leaves_most_frames_on_time_on_any_seed() {
     let percents = (1..=12).into_par_iter().map(|seed| {
         let report = run_small_sweep(&[
             &format!("seed={seed}"),
@@ -57,5 +66,6 @@ fn a_wan_delay_of_100_ms_leaves_most_frames_on_time() {
         report.on_time_percent.cross_site.unwrap()
     });
     let percents: Vec<f64> = percents.collect();
-    assert!(percents.iter().sum::<f64>() / percents.len() as f64 >= 85.0, "{percents:?}");
+    assert!(percents.iter().all(|percent| *percent >= 85.0), "{percents:?}");
+    assert!(percents.iter().sum::<f64>() / percents.len() as f64 >= 90.0, "{percents:?}");
 }

@@ -134,16 +134,6 @@ fn speech_stays_on_time_with_a_wan_delay_of_100_ms() {
 }
 
 #[test]
-fn a_wan_delay_of_100_ms_leaves_most_frames_on_time_on_any_seed() {
-    let overrides =
-        ["duration_s=20", "network.wan.delay_median_ms=100", "network.wan.delay_p99_ms=133"];
-    check_seeds("sweep", 7..=12, &[SMALL_SWEEP, &overrides].concat(), |_, report| {
-        let percent = report.on_time_percent.cross_site.unwrap();
-        assert!(percent >= 85.0, "known issue: {percent}% on time");
-    });
-}
-
-#[test]
 fn a_cell_of_the_documented_size_stays_on_time() {
     check_seeds("cell-dispatch-lossy", 1..=20, &["duration_s=20"], |_, report| {
         assert_on_time(report, report.on_time_percent.all);

@@ -79,7 +79,9 @@ impl OutgoingFrame<'_> {
         // The peer cannot date a frame before the first round trip, which frames would only delay.
         if !trunk.is_synchronized() {
             return Ok(false);
-        } else if self.is_second_copy {
+        }
+        line.record_trunk_round_trip(trunk.detector.round_trip);
+        if self.is_second_copy {
             return Ok(line.get_level() == LineLevel::Clear && trunk.is_up());
         }
         let size = self.frame.get_payload_size() + FRAME_OVERHEAD;

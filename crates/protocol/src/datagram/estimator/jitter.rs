@@ -11,6 +11,8 @@ const TAIL_FACTOR: f32 = 3.0;
 /// The samples in which the median converges from `INITIAL_MEDIAN`.
 const INITIAL_SAMPLE_COUNT: u8 = 100;
 const STEP_FACTOR: f32 = 1.04;
+/// The decay of `peak_median` with each sample.
+const PEAK_DECAY_FACTOR: f32 = 0.998;
 const INITIAL_MEDIAN: Duration = Duration::from_millis(5);
 const MIN_MEDIAN: Duration = Duration::from_micros(500);
 
@@ -18,6 +20,8 @@ const MIN_MEDIAN: Duration = Duration::from_micros(500);
 #[derive(Clone, Copy, Debug)]
 pub struct JitterEstimator {
     median: Duration,
+    /// The greatest recent `median`, which a run of similar delays can halve.
+    peak_median: Duration,
     /// The newest first.
     previous_delays: [Duration; 2],
     sample_count: u8,
@@ -29,6 +33,7 @@ impl Default for JitterEstimator {
     fn default() -> Self {
         Self {
             median: INITIAL_MEDIAN,
+            peak_median: Duration::ZERO,
             previous_delays: Default::default(),
             sample_count: 0,
             initial_peak: Duration::ZERO,
@@ -47,6 +52,7 @@ impl JitterEstimator {
         let is_above = difference > self.median;
         let factor = if is_above { STEP_FACTOR } else { STEP_FACTOR.recip() };
         self.median = self.median.mul_f32(factor).max(MIN_MEDIAN);
+        self.peak_median = self.peak_median.mul_f32(PEAK_DECAY_FACTOR).max(self.median);
         std::mem::replace(&mut self.previous_delays, [delay, previous])
     }
 
@@ -57,7 +63,12 @@ impl JitterEstimator {
 
     /// Like `get_allowance`, for a test that repeats many times per second on a path with no known
     /// queue. It is greater only where the jitter is large against `MIN_ALLOWANCE`.
-    pub fn get_tail_allowance(&self) -> Duration {
-        self.get_allowance().max(self.median.mul_f32(TAIL_FACTOR)).max(self.initial_peak)
+    /// `assumed_allowance` is the minimum until the median has converged.
+    pub fn get_tail_allowance(&self, assumed_allowance: Duration) -> Duration {
+        let median = self.median.max(self.peak_median.saturating_sub(MIN_ALLOWANCE / 2));
+        self.get_allowance()
+            .max(median.mul_f32(TAIL_FACTOR))
+            .max(self.initial_peak)
+            .max(assumed_allowance * (self.sample_count <= INITIAL_SAMPLE_COUNT).into())
     }
 }

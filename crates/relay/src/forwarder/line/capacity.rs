@@ -97,7 +97,7 @@ pub(super) struct CapacityEstimator {
     /// The paths' least transit times from before this are void.
     pub rebased_at: LocalTime,
     pub meter: RateMeter,
-    observer: LineObserver,
+    pub observer: LineObserver,
     sampled_at: LocalTime,
     outage_ended_at: LocalTime,
     counts_since_outage: DeliveryCounts,
@@ -161,7 +161,8 @@ impl CapacityEstimator {
             && (observation.has_spread_loss || !observation.is_drained())
             && self.level != LineLevel::Clear
             || self.probe.is_some() && self.was_full(now);
-        let is_lossy = observation.lossy_window_count > u32::from(!is_conclusive);
+        let is_lossy = observation.lossy_window_count > u32::from(!is_conclusive)
+            && !(self.level == LineLevel::Clear && observation.may_be_reordered);
         let is_queued = observation.queueing_delay > observation.allowance
             || self.episode.is_some() && !observation.is_drained()
             || self.probe.is_some() && observation.recent_delay > observation.allowance * 5 / 4;

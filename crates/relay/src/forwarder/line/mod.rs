@@ -159,22 +159,25 @@ impl Line {
         }
     }
 
+    pub fn record_trunk_round_trip(&mut self, round_trip: Duration) {
+        self.estimator.observer.record_trunk_round_trip(round_trip);
+    }
+
     /// A session that started behind a queue takes that queue for its minimum. Its `round_trip`,
     /// compared with the line's, shows that, and its samples are then ignored.
     pub fn record_headset_sample(&mut self, now: LocalTime, sample: Sample, round_trip: Duration) {
         self.headset_sampled_at = now;
         let valid_from = self.get_rebase_time().max(now - ROUND_TRIP_WINDOW);
-        if self
-            .least_round_trip
-            .is_some_and(|(least, _)| least > round_trip + QUEUED_ROUND_TRIP_EXCESS)
-        {
+        let max_excess =
+            QUEUED_ROUND_TRIP_EXCESS.max(self.estimator.observer.get_assumed_jitter() * 2);
+        if self.least_round_trip.is_some_and(|(least, _)| least > round_trip + max_excess) {
             self.estimator.limit_line(now);
         }
         self.least_round_trip.take_if(|(least, time)| round_trip <= *least || *time < valid_from);
         let (least, _) = *self.least_round_trip.get_or_insert((round_trip, now));
         if round_trip <= least + FRAME_DURATION / 2 {
             self.record_sample(now, sample);
-        } else if round_trip > least + QUEUED_ROUND_TRIP_EXCESS {
+        } else if round_trip > least + max_excess {
             self.estimator.limit_line(now);
         }
     }

@@ -14,6 +14,9 @@ use crate::worker::INGRESS_COUNT;
 const MIN_SAMPLE_COUNT: u32 = 4;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_HEADSET_ALLOWANCE: Duration = Duration::from_millis(22);
+/// Jitter that is not measured is assumed to be the round trip over this, up to the maximum.
+const ROUND_TRIP_JITTER_DIVISOR: u32 = 4;
+const MAX_ASSUMED_JITTER: Duration = Duration::from_millis(60);
 const MIN_LOSS_WINDOW_COUNT: u32 = 16;
 const MIN_LOSS_WINDOW_DURATION: Duration = Duration::from_millis(120);
 /// Loss above the line's own that confirms a full queue, and that shows one too short to delay.
@@ -43,6 +46,8 @@ pub(super) struct Observation {
     pub has_earlier_loss: bool,
     /// The consecutive windows whose loss alone shows congestion.
     pub lossy_window_count: u32,
+    /// Jitter may have left all the missing datagrams of those windows in flight.
+    pub may_be_reordered: bool,
     /// The loss since the observation started exceeds `MAX_RANDOM_LOSS` by more than chance.
     pub has_heavy_loss: bool,
     /// The latest window lost datagrams in more reports than one outage explains.
@@ -62,6 +67,8 @@ impl Observation {
 pub(super) struct LineObserver {
     estimator: LinkEstimator,
     jitter: JitterEstimator,
+    /// The least round trip of the line's trunks.
+    trunk_round_trip: Option<Duration>,
     /// Samples of earlier datagrams are ignored.
     pub started_at: LocalTime,
     accepted_delay: Duration,
@@ -80,10 +87,22 @@ pub(super) struct LineObserver {
     lossy_sample_count: usize,
     has_spread_loss: bool,
     lossy_window_count: u32,
+    /// The missing datagrams of those windows.
+    missing_count: u32,
     loss_reported_at: LocalTime,
 }
 
 impl LineObserver {
+    pub fn record_trunk_round_trip(&mut self, round_trip: Duration) {
+        self.trunk_round_trip = Some(self.trunk_round_trip.unwrap_or(round_trip).min(round_trip));
+    }
+
+    /// Returns the one-way jitter that a line of this length may have.
+    pub fn get_assumed_jitter(&self) -> Duration {
+        (self.trunk_round_trip.unwrap_or_default() / ROUND_TRIP_JITTER_DIVISOR)
+            .min(MAX_ASSUMED_JITTER)
+    }
+
     /// Disregards what the datagrams before `now` have met.
     pub fn restart_observation(&mut self, now: LocalTime) {
         (self.started_at, self.sample_count) = (now, 0);
@@ -134,10 +153,17 @@ impl LineObserver {
         }
         let queueing_delay = self.estimator.get_queueing_delay();
         // The samples of several headsets are not in time order, which looks like jitter.
-        let max_allowance =
-            if sample.counts.is_some() { Duration::MAX } else { MAX_HEADSET_ALLOWANCE };
-        let allowance =
-            if is_clear { self.jitter.get_tail_allowance() } else { self.jitter.get_allowance() };
+        let assumed_jitter = self.get_assumed_jitter() * is_clear.into();
+        let max_allowance = if sample.counts.is_some() {
+            Duration::MAX
+        } else {
+            MAX_HEADSET_ALLOWANCE.max(assumed_jitter)
+        };
+        let allowance = if is_clear {
+            self.jitter.get_tail_allowance(assumed_jitter)
+        } else {
+            self.jitter.get_allowance()
+        };
         let allowance = allowance.min(max_allowance);
         if let Some(counts) = sample.counts {
             self.loss_reported_at = now;
@@ -151,6 +177,8 @@ impl LineObserver {
             excess_loss: self.window_loss.map(|loss| self.compute_excess(loss, CONFIRMING_LOSS)),
             has_earlier_loss: self.has_earlier_loss,
             lossy_window_count: self.lossy_window_count,
+            // The report before those windows may be of a slow datagram, and the last of a fast one.
+            may_be_reordered: self.missing_count / 2 <= self.reordered_count,
             has_grown: self.rise_count >= MIN_RISE_COUNT && sample.counts.is_some(),
             has_spread_loss: self.has_spread_loss,
             has_heavy_loss: self.has_heavy_loss(),
@@ -220,6 +248,8 @@ impl LineObserver {
             self.total_counts.add_counts(*window);
             self.loss_window = (now, DeliveryCounts::default());
             let is_lossy = self.compute_excess(loss, SUFFICIENT_LOSS) > 0.0;
+            let earlier_count = if self.lossy_window_count > 0 { self.missing_count } else { 0 };
+            self.missing_count = earlier_count.saturating_add(loss.lost);
             self.lossy_window_count = if is_lossy { self.lossy_window_count + 1 } else { 0 };
             let previous_loss = self.window_loss.replace(loss);
             self.has_earlier_loss =

@@ -17,8 +17,12 @@ pub fn explain_route(snapshot: &Snapshot, talker: &User, listener: &User) -> Rou
         subjects.map(|user| &*snapshot.users[&snapshot.get_acting_user(user.id)]);
     let version = snapshot.revision.version;
     let (mut channels, mut reasons) = (Vec::new(), Vec::new());
+    let ringing_call = talker.call.filter(|id| {
+        snapshot.channels[id].call.is_some_and(|call| call.callee == talker.id && !call.is_answered)
+    });
     let shared_channels: Vec<_> = talker
         .iter_memberships()
+        .filter(|id| Some(*id) != ringing_call)
         .map(|id| &snapshot.channels[&id])
         .filter(|channel| snapshot.iter_audience(channel).any(|id| id == listener.id))
         .collect();
@@ -28,6 +32,12 @@ pub fn explain_route(snapshot: &Snapshot, talker: &User, listener: &User) -> Rou
         match snapshot.check_gate(&route, listener.id) {
             Verdict::Pass => {
                 channels.push(channel.name.to_string());
+                if channel.id.is_alert() {
+                    reasons.push(format!(
+                        "{talker_name} talks in the {} only just after raising it, or after answering it.",
+                        channel.name
+                    ));
+                }
                 let mut reached =
                     channel.iter_reached_channels(&route).map(|id| &snapshot.channels[&id]);
                 let own = reached.find(|other| other.listeners.contains(&listener.id));
@@ -53,7 +63,11 @@ pub fn explain_route(snapshot: &Snapshot, talker: &User, listener: &User) -> Rou
         let [talker, listener] = [talker, listener].map(|user| describe_channels(snapshot, user));
         reasons.push(format!("They share no other channel: {talker}; {listener}."));
     }
-    if talker.call.is_some() && talker.call != listener.call {
+    if ringing_call.is_some() {
+        reasons.push(format!(
+            "{talker_name} has a ringing call, and talks in it only after answering."
+        ));
+    } else if talker.call.is_some() && talker.call != listener.call {
         reasons.push(format!("{talker_name} is in a call, which {listener_name} does not hear."));
     }
     if talker.muted {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use quayvox_evidence::{Interval, collect_heard_users, iter_applied_revisions};
+use quayvox_protocol::access::VOICE_RETENTION;
 use quayvox_protocol::recording::{Coverage, Query};
 use quayvox_routing::{Channel, ChannelId, NodeId, Revision, Snapshot, Topology, UserId};
 
@@ -102,11 +103,11 @@ impl RouteWindow {
             .any(|(_, heard)| heard.contains(&channel))
     }
 
-    /// Selects the talker's channels, and each emergency that may have been open.
+    /// Selects the talker's channels, and each emergency that may have carried voice.
     pub fn build_query(&self, state: &NodeState, users: [UserId; 2]) -> Query {
         let [from, until]: [Timestamp; 2] =
             [self.interval.start, self.interval.end].map(to_timestamp);
-        let alerts = crate::routes::alerts::collect_alerts(state, Some(from));
+        let alerts = crate::routes::alerts::collect_alerts(state, Some(from - VOICE_RETENTION));
         let senders = alerts.iter().filter(|alert| alert.raised_at < until).map(|alert| alert.user);
         let channels = senders
             .chain(users)

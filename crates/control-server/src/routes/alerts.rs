@@ -17,7 +17,7 @@ pub fn build_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(list_alerts)).routes(routes!(acknowledge_alert))
 }
 
-fn collect_records(state: &NodeState, since: Option<Timestamp>) -> Vec<&AlertRecord> {
+pub(super) fn collect_records(state: &NodeState, since: Option<Timestamp>) -> Vec<&AlertRecord> {
     let since = since.unwrap_or_else(|| state.clock.get_time() - DEFAULT_LIST_WINDOW);
     state.unlogged_alerts.collect_records(&state.alerts, since.as_millisecond())
 }

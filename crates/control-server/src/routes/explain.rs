@@ -1,8 +1,11 @@
 //! Why one user does or did not hear another.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use jiff::Timestamp;
 use quayvox_api::types::{ExplainQuery, Explanation};
-use quayvox_routing::{Operation, Snapshot, User, UserId};
+use quayvox_protocol::access::VOICE_RETENTION;
+use quayvox_routing::{Operation, SiteId, Snapshot, User, UserId};
 use tokio::task::block_in_place;
 
 use super::prelude::*;
@@ -43,7 +46,10 @@ async fn get_explanation(
         None => Ok(state.snapshot.clone()),
     })?;
     let explain_snapshot = |snapshot: &Snapshot| {
-        block_in_place(|| build_explanation(&caller.server, &state, snapshot, &query))
+        block_in_place(|| {
+            let snapshot = add_alert_channels(&state, snapshot, query.at);
+            build_explanation(&caller.server, &state, &snapshot, &query)
+        })
     };
     let (mut explanation, users) = explain_snapshot(&snapshot)?;
     if let (Some(time), [Some(talker), Some(listener)]) = (query.at, users) {
@@ -64,6 +70,39 @@ async fn get_explanation(
             .extend(block_in_place(|| evidence.explain_receipts(&state, utc_offset)));
     }
     Ok(Json(explanation))
+}
+
+/// Adds the channel of each emergency that carried voice at `time`, or does now. Its members are those
+/// of the press and of `snapshot`, because a recipient keeps an emergency.
+fn add_alert_channels(state: &NodeState, snapshot: &Snapshot, time: Option<Timestamp>) -> Snapshot {
+    let since = time.unwrap_or_else(|| state.clock.get_time()) - VOICE_RETENTION;
+    let mut audiences = BTreeMap::<_, BTreeSet<_>>::new();
+    for record in super::alerts::collect_records(state, Some(since)) {
+        if time.is_some_and(|time| time.as_millisecond() < record.raised_at_ms) {
+            continue;
+        }
+        let sender = UserId(record.alert.id.user);
+        let sessions = state.soft.iter_sessions(sender).filter(|_| time.is_none());
+        let sites: BTreeSet<SiteId> =
+            record.alert.iter_sites().chain(sessions.map(|session| session.site)).collect();
+        let initial = find_dated_revision(state, record.raised_at_ms)
+            .filter(|revision| *revision < snapshot.revision)
+            .and_then(|revision| state.snapshot_cache.rebuild_snapshot(state, revision));
+        let members = audiences.entry(sender).or_default();
+        for routes in initial.iter().chain([snapshot]) {
+            let dispatchers = routes.users.values().filter(|user| {
+                user.dispatcher
+                    && sites.iter().any(|site| routes.is_dispatcher_alerted(user, sender, *site))
+            });
+            members.extend(dispatchers.map(|user| user.id).chain(routes.collect_crew(sender)));
+        }
+        members.extend([sender, snapshot.get_acting_user(sender)]);
+    }
+    let mut extended = snapshot.clone();
+    for (sender, members) in audiences {
+        extended.add_alert_channel(sender, &members);
+    }
+    extended
 }
 
 /// Also returns the talker and the listener, if `snapshot` has them.

@@ -16,7 +16,7 @@ pub const STALE_ALERT_AGE_MS: u64 = 2000;
 /// A smaller difference between two copies' ages is an ordinary delay, and is not corrected.
 const AGE_TOLERANCE_MS: u64 = 1000;
 /// An alert carries voice until this long after its acknowledgement.
-const VOICE_RETENTION: Duration = Duration::from_secs(60);
+pub const VOICE_RETENTION: Duration = Duration::from_secs(60);
 
 /// Returns how many alerts a sender may have open, given the ages of the open ones. A headset defers
 /// further presses, and a relay refuses them. It grows logarithmically, which bounds the memory.

@@ -17,7 +17,7 @@ use quayvox_routing::Revision;
 pub use crate::trunk::envelope::DecodeEnvelopeError as DecodeMessageError;
 use crate::trunk::envelope::{decode_envelope, encode_envelope};
 pub use alert::{
-    Alert, AlertId, AlertProgress, HeldAlert, OfferTimer, STALE_ALERT_AGE_MS,
+    Alert, AlertId, AlertProgress, HeldAlert, OfferTimer, STALE_ALERT_AGE_MS, VOICE_RETENTION,
     compute_open_alert_limit,
 };
 pub use headset::{

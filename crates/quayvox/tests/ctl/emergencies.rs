@@ -1,6 +1,9 @@
 //! Emergency alerts, with real headsets.
 
 use std::io::Write;
+use std::time::Duration;
+
+use quayvox_api::jiff::Timestamp;
 
 use crate::fixture::*;
 
@@ -62,4 +65,48 @@ fn a_rebooted_control_node_with_no_majority_lists_and_acknowledges_an_emergency(
     let alerts = cluster.wait_for_result("alert list", |alerts| alerts[0]["user_name"] == "Anna");
     cluster.run_line(&format!("alert acknowledge {}", get_text(&alerts[0]["id"])));
     cluster.wait_for_headset_event("Anna", "emergency_acknowledged");
+}
+
+#[test]
+fn explain_routes_the_voice_of_an_emergency_while_it_lasts() {
+    let cluster = DevCluster::start(&[]);
+    cluster.run_lines(&["channel add Crane", "user add Anna", "user add Bo", "user add Carl"]);
+    cluster.run_lines(&["user add Dora --dispatcher", "join Anna Crane", "join Bo Crane"]);
+    let earlier = Timestamp::now();
+    let mut anna = cluster.start_headset("Anna");
+    send_command(&mut anna, "emergency");
+    let alerts = cluster.wait_for_result("alert list", |alerts| alerts[0]["logged"] == true);
+    let get_channels = |line: &str| cluster.run_line(&format!("explain {line}"))["channels"].take();
+    let emergency = json!(["emergency of Anna"]);
+    assert_eq!(get_channels("Anna Dora"), emergency);
+    assert_eq!(get_channels("Dora Bo"), emergency);
+    for line in ["Bo Dora", "Anna Carl", &format!("Anna Dora --at {earlier}")] {
+        assert_eq!(get_channels(line), json!([]), "{line}");
+    }
+    cluster.run_line("leave Bo Crane");
+    cluster.run_line(&format!("alert acknowledge {}", get_text(&alerts[0]["id"])));
+    assert_eq!(get_channels("Anna Bo"), emergency);
+    // `--at` accepts a time up to a minute ahead.
+    let expired = Timestamp::now() + Duration::from_secs(61);
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(get_channels(&format!("Anna Dora --at {expired}")), json!([]));
+    cluster.run_line("mute Anna");
+    assert_eq!(get_channels("Anna Dora"), json!([]));
+}
+
+#[test]
+fn explain_routes_a_callee_to_a_call_only_after_the_answer() {
+    let cluster = DevCluster::start(&[]);
+    cluster.run_lines(&["channel add Crane", "user add Anna", "user add Bo", "user add Carl"]);
+    cluster.run_lines(&["join Bo Crane", "join Carl Crane"]);
+    let [mut anna, mut bo] = ["Anna", "Bo"].map(|user| cluster.start_headset(user));
+    send_command(&mut anna, "call Bo");
+    cluster.wait_for_headset_event("Bo", "ringing");
+    assert_eq!(cluster.run_line("explain Anna Bo")["routed"], true);
+    assert_eq!(cluster.run_line("explain Bo Anna")["routed"], false);
+    let is_diverted = || cluster.run_line("explain Bo Carl").to_string().contains("is in a call");
+    assert!(!is_diverted());
+    send_command(&mut bo, "answer");
+    cluster.wait_for_result("explain Bo Anna", |explanation| explanation["routed"] == true);
+    assert!(is_diverted());
 }

@@ -403,3 +403,73 @@ fn an_old_report_in_a_missed_batch_is_copied() {
     target.verify_segments(|section| alarm_count += section.alarms.len()).unwrap();
     assert_eq!(alarm_count, 1);
 }
+
+/// Leaves the files of `count` recorders as 0.2.0 does, and returns the last one's store after a rotation.
+/// With `is_chained`, each has started on the files of the previous one.
+fn rotate_without_key_lists(count: i64, is_chained: bool) -> (tempfile::TempDir, Store) {
+    let (directory, authority, mut credentials, _) = create_store();
+    let remove_newer_files = || {
+        for path in fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path()) {
+            if path.ends_with("last_block") || path.extension() == Some("keys".as_ref()) {
+                fs::remove_file(path).unwrap();
+            }
+        }
+    };
+    let mut running_stores = Vec::new();
+    for index in 0..count {
+        credentials = issue_credentials(&authority, Identity::Recorder(NodeId(index as u32 + 1)));
+        running_stores.push((index, credentials.clone(), None));
+        if !is_chained {
+            running_stores[index as usize].2 = open_store(directory.path(), &credentials).ok();
+        }
+    }
+    for (index, credentials, store) in running_stores {
+        let mut store =
+            store.unwrap_or_else(|| open_store(directory.path(), &credentials).unwrap());
+        // The chain alternates between two files, and the next recorder starts in another hour.
+        for offset_ms in [0, 60_000, 1, 60_001, 60_002] {
+            let time_ms = START_MS + index * 7_200_000 + offset_ms;
+            write_frame(&mut store, time_ms, time_ms);
+        }
+        remove_newer_files();
+    }
+    let identity = Identity::Recorder(NodeId(count as u32));
+    let authority = authority.generate_successor(&[]).unwrap();
+    credentials.replace_tls(issue_credentials(&authority, identity).tls);
+    let store = open_store(directory.path(), &credentials).unwrap();
+    (directory, store)
+}
+
+#[test]
+fn files_that_a_rotation_under_an_earlier_release_orphaned_verify_through_the_hash_chain() {
+    let (_directory, store) = rotate_without_key_lists(3, true);
+    assert_eq!(query_frames(&store), (vec![0, 1, 60_000, 60_001, 60_002], false));
+    assert_eq!(store.verify_segments(drop).unwrap(), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn orphaned_files_that_no_trusted_block_follows_are_read() {
+    let (_directory, store) = rotate_without_key_lists(2, false);
+    let (times, _) = query_frames(&store);
+    assert!(times.len() == 5, "known issue: the frames are {times:?}");
+}
+
+#[test]
+fn an_outdated_or_torn_last_block_file_is_no_damage() {
+    for kept_index in 0..5 {
+        let (directory, _, credentials, mut store) = create_store();
+        let path = directory.path().join("last_block");
+        let mut contents = vec![Vec::new(), vec![0; 100]];
+        for offset_ms in [0, 60_000, 1] {
+            write_frame(&mut store, START_MS + offset_ms, START_MS);
+            contents.push(fs::read(&path).unwrap());
+        }
+        fs::write(path, &contents[kept_index]).unwrap();
+        let mut store = open_store(directory.path(), &credentials).unwrap();
+        assert_eq!(store.verify_segments(drop).unwrap(), []);
+        write_frame(&mut store, START_MS + 2, START_MS);
+        assert_eq!(query_frames(&store), (vec![0, 1, 2, 60_000], false));
+        assert_eq!(store.verify_segments(drop).unwrap(), []);
+    }
+}

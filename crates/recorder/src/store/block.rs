@@ -117,12 +117,19 @@ pub(super) struct BlockReader<'a, R> {
     keys: &'a SegmentKeys,
     /// The key of the recorder that this one has replaced, if that wrote the file.
     other_key: Option<Vec<u8>>,
+    skips_signatures: bool,
 }
 
 impl<'a, R: Read + Seek> BlockReader<'a, R> {
     pub fn new(mut input: R, name: &'a str, keys: &'a SegmentKeys) -> io::Result<Self> {
         let size = input.seek(SeekFrom::End(0))?;
-        Ok(Self { input, size, offset: 0, name, keys, other_key: None })
+        Ok(Self { input, size, offset: 0, name, keys, other_key: None, skips_signatures: false })
+    }
+
+    /// Yields the blocks whatever their signatures, so only a trusted digest can authenticate one.
+    pub fn iter_unverified_blocks(mut self) -> impl Iterator<Item = Block> {
+        self.skips_signatures = true;
+        std::iter::from_fn(move || self.read_block()).flatten()
     }
 
     /// Returns the key of the recorder that wrote the file, unless that is unknown or this one.
@@ -168,7 +175,13 @@ impl<'a, R: Read + Seek> BlockReader<'a, R> {
             self.other_key = Some(key.public_key.clone());
         }
         let digest = compute_digest(&signed.header);
-        if !self.keys.verify_block(self.name, &digest, &signed.signature, self.other_key.as_deref())
+        if !self.skips_signatures
+            && !self.keys.verify_block(
+                self.name,
+                &digest,
+                &signed.signature,
+                self.other_key.as_deref(),
+            )
         {
             return Err(ReadBlockError::Signature);
         }

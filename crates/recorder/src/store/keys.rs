@@ -65,6 +65,10 @@ impl SegmentKeys {
         CertifiedKey { public_key: public_key.into(), signature }
     }
 
+    pub(super) fn is_trusted_key(&self, key: &CertifiedKey) -> bool {
+        key.public_key == self.signer.get_public_key() || self.is_other_recorder(key)
+    }
+
     pub(super) fn is_other_recorder(&self, key: &CertifiedKey) -> bool {
         let message = [KEY_PREFIX, &key.public_key].concat();
         let is_certified = |keyring: &ClusterKeyring| {

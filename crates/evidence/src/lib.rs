@@ -14,6 +14,6 @@ pub use coverage::{find_site_holes, find_uncovered, iter_applied_revisions};
 pub use intervals::{Interval, intersect_intervals, merge_intervals, subtract_intervals};
 pub use presence::{
     collect_heard_users, find_link_outages, find_presence_holes, find_single_relay_gaps,
-    is_locked_out,
+    find_unheard_intervals, is_locked_out,
 };
 pub use wav::{HAS_DECODER, Marker, write_wav};

@@ -28,6 +28,24 @@ pub fn collect_heard_users(coverage: &Coverage, interval: &Interval) -> BTreeSet
     heard.map(|(record, _)| record.user).collect()
 }
 
+/// Returns the parts of `interval` in which no relay whose records are stored heard one of `users`.
+pub fn find_unheard_intervals(
+    coverage: &[Coverage],
+    users: &[u32],
+    interval: &Interval,
+) -> Vec<Interval> {
+    let mut heard = BTreeMap::from_iter(users.iter().map(|user| (*user, Vec::new())));
+    for coverage in coverage {
+        for (record, held) in collect_presence(coverage) {
+            if let Some(intervals) = heard.get_mut(&record.user).filter(|_| record.is_reachable) {
+                intervals.extend(intersect_intervals(&held, &(coverage.from_ms..i64::MAX)));
+            }
+        }
+    }
+    let subtract_heard = |heard| subtract_intervals(interval, &merge_intervals(heard));
+    merge_intervals(heard.into_values().flat_map(subtract_heard))
+}
+
 /// Returns whether relays heard headsets of `user` at `time_ms`, and each was a locked pooled device.
 pub fn is_locked_out(coverage: &[Coverage], user: u32, time_ms: i64) -> bool {
     let heard = coverage.iter().flat_map(collect_presence).filter(|(record, held)| {

@@ -4,36 +4,44 @@ use std::io::{self, Write};
 
 use jiff::tz::Offset;
 use quayvox_api::types::Timeline;
-use quayvox_evidence::{intersect_intervals, write_wav};
+use quayvox_evidence::{Interval, intersect_intervals, write_wav};
 use zip::write::SimpleFileOptions;
 
-use super::timeline::{Incident, collect_markers};
+use super::timeline::{Incident, collect_markers, join_timelines};
 use crate::analysis::audit_format::escape_formula;
 use crate::analysis::to_timestamp;
 
+fn get_interval(timeline: &Timeline) -> Interval {
+    timeline.from.as_millisecond()..timeline.until.as_millisecond()
+}
+
 /// Writes the channel's mix, with a marker for each hole.
-pub fn write_mix(output: &mut impl Write, incident: &Incident) -> io::Result<()> {
-    let bursts = incident.collect_bursts();
-    let markers = collect_markers(&incident.build_timeline(&bursts, true), &bursts);
-    write_wav(output, &Vec::from_iter(&bursts), &incident.interval, &markers)
+pub fn write_mix(output: &mut impl Write, incidents: &[Incident]) -> io::Result<()> {
+    let (timeline, parts) = join_timelines(incidents, true);
+    let bursts = Vec::from_iter(parts.into_iter().flatten());
+    let markers = collect_markers(&timeline, &bursts);
+    write_wav(output, &Vec::from_iter(&bursts), &get_interval(&timeline), &markers)
 }
 
 /// Writes `timeline.json`, `timeline.csv` and, if there is audio, `mix.wav` and each burst alone in `bursts/`.
-pub fn write_archive(output: &mut impl Write, incident: &Incident) -> io::Result<()> {
-    let bursts = incident.collect_bursts();
-    let timeline = incident.build_timeline(&bursts, false);
+pub fn write_archive(output: &mut impl Write, incidents: &[Incident]) -> io::Result<()> {
+    let (timeline, parts) = join_timelines(incidents, false);
+    let owned = incidents.iter().zip(parts);
+    let (owners, bursts): (Vec<_>, Vec<_>) =
+        owned.flat_map(|(incident, bursts)| std::iter::repeat(incident).zip(bursts)).unzip();
     let markers = collect_markers(&timeline, &bursts);
     let options = SimpleFileOptions::default().compression_level(Some(1));
     let mut archive = zip::ZipWriter::new_stream(output);
     archive.start_file("timeline.json", options)?;
     archive.write_all(&serde_json::to_vec_pretty(&timeline)?)?;
     archive.start_file("timeline.csv", options)?;
-    write_csv(&mut archive, &timeline, incident.utc_offset)?;
+    write_csv(&mut archive, &timeline, incidents[0].utc_offset)?;
     if bursts.iter().any(|burst| burst.has_audio) {
         archive.start_file("mix.wav", options)?;
-        write_wav(&mut archive, &Vec::from_iter(&bursts), &incident.interval, &markers)?;
+        write_wav(&mut archive, &Vec::from_iter(&bursts), &get_interval(&timeline), &markers)?;
     }
-    for (number, burst) in (1..).zip(bursts.iter().filter(|burst| burst.has_audio)) {
+    let audible = owners.into_iter().zip(&bursts).filter(|(_, burst)| burst.has_audio);
+    for (number, (incident, burst)) in (1..).zip(audible) {
         let Some(interval) = intersect_intervals(&burst.get_interval(), &incident.interval) else {
             continue;
         };

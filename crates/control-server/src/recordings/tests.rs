@@ -1,7 +1,7 @@
 //! Timelines of intervals in which a relay's routes differ from the audit log's.
 
 use quayvox_api::types::TimelineEventKind;
-use quayvox_control::{ChangeCommand, Command, Request};
+use quayvox_control::{ChangeCommand, Command, Request, Restore};
 use quayvox_protocol::recording::*;
 use quayvox_routing::operation::AddNode;
 use quayvox_routing::{Change, Operation, Revision, Role};
@@ -157,4 +157,67 @@ fn a_user_who_was_added_after_the_last_change_of_the_channel_is_named() {
     let (answers, utc_offset) = (Answers::default(), jiff::tz::Offset::UTC);
     let incident = Incident { state: state.into(), history, answers, interval, utc_offset };
     assert_eq!(incident.get_user_name(user, 2000), "Mette");
+}
+
+/// Anna talks in Crane through a drained relay, whose partner has no records. Bo is another member, whom
+/// that relay hears from `heard_from_ms` on. Returns the holes of 10 to 12 s.
+fn collect_holes_of_drained_site(heard_from_ms: i64) -> Vec<std::ops::Range<i64>> {
+    let mut state = NodeState::default();
+    let mut operations = vec![Operation::add_site("South")];
+    for (name, address) in [("drained", "192.0.2.1:7400"), ("missing", "192.0.2.2:7400")] {
+        let (name, site, address) = (name.into(), "South".into(), address.into());
+        operations.push(AddNode { name, site, address, ..AddNode::default() }.into());
+    }
+    let drain = json!({"op": "update_node", "node": "drained", "draining": true});
+    operations.push(serde_json::from_value(drain).unwrap());
+    state.replicated.snapshot =
+        state.snapshot.apply_change(&Change { operations }).unwrap().snapshot;
+    apply_operations(
+        &mut state,
+        1000,
+        json!([
+            {"op": "add_channel", "name": "Crane", "recorded": true},
+            {"op": "add_user", "name": "Anna"},
+            {"op": "add_user", "name": "Bo"},
+            {"op": "join", "user": "Anna", "channel": "Crane"},
+            {"op": "join", "user": "Bo", "channel": "Crane"},
+        ]),
+    );
+    let presence = [("Anna", 0), ("Bo", heard_from_ms)].map(|(name, since_ms)| {
+        let user = state.snapshot.find_user(name).unwrap().id.0;
+        PresenceRecord { user, since_ms, is_reachable: true, ..Default::default() }
+    });
+    let coverage = vec![Coverage {
+        relay: state.snapshot.topology.nodes.keys().next().unwrap().0,
+        until_ms: 20_000,
+        presence: presence.into(),
+        ..Coverage::default()
+    }];
+    let interval = 10_000..12_000;
+    let history = RouteHistory::from_audit_log(&state, "Crane", &interval);
+    let evidence = Evidence { coverage, ..Evidence::default() };
+    let (answers, utc_offset) = (Answers { evidence, ..Answers::default() }, jiff::tz::Offset::UTC);
+    let incident = Incident { state: state.into(), history, answers, interval, utc_offset };
+    let holes = incident.build_timeline(&[], true).events.into_iter();
+    holes.map(|hole| hole.time.as_millisecond()..hole.until.unwrap().as_millisecond()).collect()
+}
+
+#[test]
+fn a_drained_relay_stands_in_for_its_partner_only_while_it_hears_each_talker() {
+    assert_eq!(collect_holes_of_drained_site(0), []);
+    assert_eq!(collect_holes_of_drained_site(11_000), vec![10_000..11_000; 1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_channel_whose_audit_records_an_earlier_release_discarded_is_found() {
+    let mut state = NodeState::default();
+    apply_operations(&mut state, 1000, json!([{"op": "add_user", "name": "Anna"}]));
+    let restore = Restore { backup: state.replicated.encode().into(), ..Restore::default() };
+    apply_operations(&mut state, 2000, json!([{"op": "add_channel", "name": "Crane"}]));
+    let request = Request::new("restore", Command::Restore(restore));
+    let request = Request { time_ms: 9000, rules_version: 2, ..request };
+    state.replicated.apply_request(&request).unwrap();
+    let history = RouteHistory::from_audit_log(&state, "Crane", &(3000..4000));
+    assert!(history.iter_channels().next().is_some(), "known issue: the channel has no id");
 }

@@ -70,6 +70,34 @@ pub fn collect_markers(timeline: &Timeline, bursts: &[Burst]) -> Vec<Marker> {
     holes.map(create_marker).chain(conflicts).collect()
 }
 
+/// Returns the timeline of consecutive `incidents`, and the bursts of each. Each after the first starts
+/// with a restore that replaced the audit log.
+pub fn join_timelines(
+    incidents: &[Incident],
+    has_only_holes: bool,
+) -> (Timeline, Vec<Vec<Burst<'_>>>) {
+    let bursts = Vec::from_iter(incidents.iter().map(Incident::collect_bursts));
+    let mut joined = incidents[0].build_timeline(&bursts[0], has_only_holes);
+    for (incident, bursts) in incidents.iter().zip(&bursts).skip(1) {
+        let mut next = incident.build_timeline(bursts, has_only_holes);
+        let restore = incident.describe_restore(&incident.history.epochs[0]);
+        next.warnings.retain(|warning| !joined.warnings.contains(warning));
+        let is_listed = |event: &TimelineEvent| {
+            let key = (event.kind, event.time, &event.user);
+            joined.events.iter().any(|listed| (listed.kind, listed.time, &listed.user) == key)
+        };
+        next.events.retain(|event| event.kind != Kind::Emergency || !is_listed(event));
+        joined.events.extend(restore.filter(|_| !has_only_holes).into_iter().chain(next.events));
+        joined.warnings.extend(next.warnings);
+        (joined.until, joined.damaged) = (next.until, joined.damaged || next.damaged);
+        if !next.channel.is_empty() {
+            joined.channel = next.channel;
+        }
+    }
+    joined.events.sort_by_key(|event| event.time);
+    (joined, bursts)
+}
+
 impl Incident {
     /// Returns the bursts in the interval that reached the channel, in the order of their start.
     pub fn collect_bursts(&self) -> Vec<Burst<'_>> {
@@ -239,10 +267,30 @@ impl Incident {
                 relay_gaps.entry(&relay.name).or_default().extend(gaps);
             }
             let coverage = &self.answers.evidence.coverage;
+            let mut site_holes = BTreeMap::<_, Vec<Interval>>::new();
             for (site, relays) in collect_site_relays(&self.state, &snapshot.topology, interval.end)
             {
-                let text = format!("The recording lacks any speech from {site}.");
-                let intervals = find_site_holes(coverage, &relays, interval);
+                let mut text = format!("The recording lacks any speech from {site}.");
+                let mut intervals = find_site_holes(coverage, &relays, interval);
+                // A site's second group omits its draining relays, which hold only what they heard.
+                if let Some(complete) = site_holes.insert(site, intervals.clone()) {
+                    text = format!(
+                        "The recording lacks any speech from {site} that did not pass a drained relay."
+                    );
+                    let talkers = channel.iter().flat_map(|channel| {
+                        let links = channel.patches.iter();
+                        links
+                            .filter_map(|link| snapshot.channels.get(&link.channel))
+                            .chain([channel])
+                    });
+                    let talkers = Vec::from_iter(
+                        talkers.flat_map(|channel| channel.speakers.keys().map(|id| id.0)),
+                    );
+                    intervals = (intervals.iter())
+                        .flat_map(|hole| subtract_intervals(hole, &complete))
+                        .flat_map(|hole| find_unheard_intervals(coverage, &talkers, &hole))
+                        .collect();
+                }
                 for (user, gap) in find_single_relay_gaps(coverage, &relays, interval) {
                     let name = self.get_user_name(user, gap.start);
                     let text =
@@ -356,6 +404,13 @@ impl Incident {
         Some(TimelineEvent { burst: Some(details), ..event })
     }
 
+    fn describe_restore(&self, epoch: &Epoch) -> Option<TimelineEvent> {
+        let (revision, time_ms) = (epoch.snapshot.revision, epoch.interval.start);
+        let restore = self.state.find_restore_record(revision)?;
+        let text = format!("Version {}: {}", revision.version, restore.summary);
+        Some(create_event(Kind::RouteChange, time_ms..time_ms, Some(restore.actor.clone()), text))
+    }
+
     /// Of each change to the channel, keeps the operations that name it, or only one of its members.
     fn describe_route_changes(&self) -> impl Iterator<Item = TimelineEvent> {
         let epochs = self.history.epochs.iter();
@@ -371,13 +426,8 @@ impl Incident {
                     names.extend(references.map(|name| (false, fold_name(&name))));
                     names.insert((true, fold_name(&channel.name)));
                 }
-                let (revision, time_ms) = (after.snapshot.revision, after.interval.start);
-                let Some(record) = &after.record else {
-                    let restore = self.state.find_restore_record(revision)?;
-                    let text = format!("Version {}: {}", revision.version, restore.summary);
-                    let actor = Some(restore.actor.clone());
-                    return Some(create_event(Kind::RouteChange, time_ms..time_ms, actor, text));
-                };
+                let time_ms = after.interval.start;
+                let Some(record) = &after.record else { return self.describe_restore(after) };
                 let described = describe_record(record, 0, |operation| {
                     let mut named = Vec::new();
                     operation.visit_names(|kind, _, name| {

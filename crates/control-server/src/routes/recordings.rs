@@ -1,15 +1,17 @@
 //! Timelines, playback and export.
 
 use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
+use jiff::tz::Offset;
 use quayvox_api::types::{ErrorCode, RecordingRightRequest, Timeline, TimelineQuery};
 use quayvox_control::{AccessRole, Command, RecordingRight};
 use quayvox_evidence::Interval;
 use quayvox_protocol::confinement::confine_panic;
-use quayvox_routing::Role;
+use quayvox_routing::{Role, Topology};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::block_in_place;
 
@@ -18,7 +20,7 @@ use super::to_timestamp;
 use crate::recordings::archive::{write_archive, write_mix};
 use crate::recordings::narrator::{collect_incomplete_sites, parse_utc_offset};
 use crate::recordings::route_history::{RouteHistory, drop_foreign_records, find_displaced_state};
-use crate::recordings::timeline::{Incident, build_query};
+use crate::recordings::timeline::{Incident, build_query, join_timelines};
 
 const MAX_DURATION_HOURS: i64 = 2;
 /// Speech is at the recorders this long after its capture.
@@ -46,10 +48,8 @@ pub fn build_router() -> ApiRouter {
     responses((status = OK, body = Timeline)))]
 async fn get_timeline(caller: Caller, Query(query): Query<TimelineQuery>) -> HttpResult<Response> {
     let _slot = REQUEST_SLOTS.acquire().await;
-    let incident = fetch_incident(&caller, &query, false).await?;
-    Ok(block_in_place(|| {
-        Json(incident.build_timeline(&incident.collect_bursts(), query.holes_only)).into_response()
-    }))
+    let incidents = fetch_incidents(&caller, &query, false).await?;
+    Ok(block_in_place(|| Json(join_timelines(&incidents, query.holes_only).0).into_response()))
 }
 
 /// Export a channel's mix as 48 kHz mono s16le, with a labelled region for each hole
@@ -109,39 +109,75 @@ fn parse_interval(query: &TimelineQuery, now_ms: i64) -> HttpResult<Interval> {
     Err(HttpError::invalid(format!("{requirement}, got from {from} and until {until}")))
 }
 
-async fn fetch_incident(
-    caller: &Caller,
-    query: &TimelineQuery,
-    includes_audio: bool,
-) -> HttpResult<Incident> {
-    let get_time_ms = || caller.server.control.get_time().as_millisecond();
-    let (interval, utc_offset) =
-        (parse_interval(query, get_time_ms())?, parse_utc_offset(query.utc_offset_s)?);
-    let present = caller.read_state().await?;
-    let (state, mut history) = block_in_place(|| {
-        let read_history = |state: std::sync::Arc<NodeState>| {
-            let history = RouteHistory::from_audit_log(&state, &query.channel, &interval);
-            (state, history)
-        };
-        (find_displaced_state(&present, interval.end).map(read_history))
-            .filter(|(_, history)| history.iter_channels().next().is_some())
-            .unwrap_or_else(|| read_history(present.clone()))
-    });
-    let current = state.snapshot.find_channel(&query.channel);
-    if history.iter_channels().next().is_none() {
-        return Err(HttpError::new(
-            ErrorCode::NotFound,
-            format!("the audit log has no channel {:?} in that interval", query.channel),
-        ));
+/// A part of a query's interval, with the state whose audit log has it.
+type HistoryPart = (Arc<NodeState>, RouteHistory, Interval);
+
+/// Splits `interval` at each restore that replaced an audit log which has the channel `name`.
+fn split_history(present: &Arc<NodeState>, name: &str, interval: &Interval) -> Vec<HistoryPart> {
+    let read_history = |state: Arc<NodeState>, part: Interval| {
+        let history = RouteHistory::from_audit_log(&state, name, &part);
+        (state, history, part)
+    };
+    let (mut parts, mut start_ms) = (Vec::new(), interval.start);
+    for end_ms in present.iter_displacement_times(interval).chain([interval.end]) {
+        let displaced = find_displaced_state(present, end_ms)
+            .map(|state| read_history(state, start_ms..end_ms))
+            .filter(|(_, history, _)| history.iter_channels().next().is_some());
+        if let Some(part) = displaced {
+            parts.push(part);
+            start_ms = end_ms;
+        }
     }
-    let limit = caller.get_site_limit();
-    for channel in history.iter_channels().chain(current) {
-        if limit.check_site("channel", &channel.name, channel.site).is_err() {
+    if start_ms < interval.end {
+        parts.push(read_history(present.clone(), start_ms..interval.end));
+    }
+    parts
+}
+
+fn authorize_history(
+    caller: &Caller,
+    name: &str,
+    (state, history, _): &HistoryPart,
+) -> HttpResult<()> {
+    let restores = state.iter_restores().map(|(revision, _)| revision);
+    let foreign = restores.filter(|revision| state.is_foreign_restore(*revision)).last();
+    let past = history.iter_epochs().map(|epoch| (&epoch.snapshot, epoch.channel.as_ref()));
+    for (snapshot, channel) in past.chain([(&state.snapshot, state.snapshot.find_channel(name))]) {
+        let Some(channel) = channel else { continue };
+        // The audit log of another cluster's backup has that cluster's site ids.
+        let site = channel.site.and_then(|id| match Some(snapshot.revision) < foreign {
+            true => {
+                Some(state.get_topology().find_site(&snapshot.topology.sites.get(&id)?.name)?.id)
+            }
+            false => Some(id),
+        });
+        if caller.get_site_limit().check_site("channel", &channel.name, site).is_err() {
             let message =
                 format!("channel {:?} is outside the sites of {:?}", channel.name, caller.actor);
             return Err(HttpError::new(ErrorCode::Forbidden, message));
         }
     }
+    Ok(())
+}
+
+/// Returns at least one incident: one for each audit log in the interval.
+async fn fetch_incidents(
+    caller: &Caller,
+    query: &TimelineQuery,
+    includes_audio: bool,
+) -> HttpResult<Vec<Incident>> {
+    let get_time_ms = || caller.server.control.get_time().as_millisecond();
+    let (interval, utc_offset) =
+        (parse_interval(query, get_time_ms())?, parse_utc_offset(query.utc_offset_s)?);
+    let present = caller.read_state().await?;
+    let parts = block_in_place(|| split_history(&present, &query.channel, &interval));
+    if parts.iter().all(|(_, history, _)| history.iter_channels().next().is_none()) {
+        return Err(HttpError::new(
+            ErrorCode::NotFound,
+            format!("the audit log has no channel {:?} in that interval", query.channel),
+        ));
+    }
+    parts.iter().try_for_each(|part| authorize_history(caller, &query.channel, part))?;
     let topology = &present.snapshot.topology;
     if topology.iter_nodes(Role::Recorder).next().is_none() {
         let message = "the cluster has no recorder; add one with `ctl node add --role recorder`";
@@ -149,6 +185,20 @@ async fn fetch_incident(
     }
     let delay_ms = (interval.end + ARRIVAL_DELAY_MS - get_time_ms()).clamp(0, ARRIVAL_DELAY_MS);
     tokio::time::sleep(Duration::from_millis(delay_ms as u64)).await;
+    let mut incidents = Vec::new();
+    for part in parts {
+        incidents.push(fetch_incident(caller, topology, part, utc_offset, includes_audio).await?);
+    }
+    Ok(incidents)
+}
+
+async fn fetch_incident(
+    caller: &Caller,
+    topology: &Topology,
+    (state, mut history, interval): HistoryPart,
+    utc_offset: Offset,
+    includes_audio: bool,
+) -> HttpResult<Incident> {
     let fetch_answers = async |history: &mut RouteHistory| {
         let mut selection = build_query(history, &interval);
         selection.includes_payloads = includes_audio;
@@ -188,7 +238,7 @@ async fn export_file(
     caller: &Caller,
     query: &TimelineQuery,
     content_type: &'static str,
-    write_file: fn(&mut BufWriter<BodyWriter>, &Incident) -> io::Result<()>,
+    write_file: fn(&mut BufWriter<BodyWriter>, &[Incident]) -> io::Result<()>,
 ) -> HttpResult<Response> {
     if !caller.permissions.can_play_recordings && caller.require_role(AccessRole::Admin).is_err() {
         let message =
@@ -202,17 +252,20 @@ async fn export_file(
 let message = format!("this control node is already sending {MAX_EXPORT_COUNT} recordings; try again later");
 HttpError::new(ErrorCode::Refused, message)
 })?;
-    let incident = fetch_incident(caller, query, true).await?;
-    let history = &incident.history;
-    let may_have_audio =
-        history.is_incomplete || history.iter_channels().any(|channel| channel.recorded);
+    let incidents = fetch_incidents(caller, query, true).await?;
+    let histories = incidents.iter().map(|incident| &incident.history);
+    let may_have_audio = histories.clone().any(|history| {
+        history.is_incomplete || history.iter_channels().any(|channel| channel.recorded)
+    });
     if content_type == WAV_CONTENT_TYPE && !may_have_audio {
         let message = format!("channel {:?} was not recorded in that interval", query.channel);
         return Err(HttpError::invalid(message));
     }
     let verb = if query.playback { "play" } else { "export" };
-    let name = incident.history.iter_channels().last().map_or("", |channel| &channel.name);
-    let [from, until] = [incident.interval.start, incident.interval.end].map(to_timestamp);
+    let name =
+        histories.flat_map(RouteHistory::iter_channels).last().map_or("", |channel| &channel.name);
+    let [from, until] = [incidents[0].interval.start, incidents[incidents.len() - 1].interval.end]
+        .map(to_timestamp);
     let summary = format!("{verb} the recording of channel {name:?} from {from} until {until}");
     caller
         .submit_command(&quayvox_api::generate_key(), Command::LogAdministration(summary))
@@ -223,7 +276,7 @@ HttpError::new(ErrorCode::Refused, message)
         quayvox_node::process::lower_thread_priority();
         let mut output = BufWriter::with_capacity(CHUNK_SIZE, BodyWriter(sender.clone()));
         let result =
-            confine_panic(|| write_file(&mut output, &incident).and_then(|()| output.flush()));
+            confine_panic(|| write_file(&mut output, &incidents).and_then(|()| output.flush()));
         if let Err(error) = result.unwrap_or(Err(io::ErrorKind::InvalidData.into())) {
             // This resets the response, unless the client has disconnected.
             let _ = sender.blocking_send(Err(error));

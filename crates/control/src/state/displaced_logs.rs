@@ -1,6 +1,8 @@
 //! The audit logs that restores of other clusters' backups have replaced. Only they give the ids in
 //! earlier recordings a meaning.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use imbl::OrdMap;
 
@@ -19,6 +21,21 @@ impl State {
             logs = logs.without_min().1;
         }
         logs
+    }
+
+    /// Returns whether the audit logs of this state and `backup` stem from restores of different
+    /// clusters' backups, or only one of them from any.
+    pub(super) fn has_other_origin(&self, backup: &Self) -> bool {
+        let find_origin = |state: &Self| {
+            state.iter_restores().filter(|(revision, _)| state.is_foreign_restore(*revision)).last()
+        };
+        find_origin(self) != find_origin(backup)
+    }
+
+    /// Yields each time after the start of `interval`, and within it, at which a kept log was replaced.
+    pub fn iter_displacement_times(&self, interval: &Range<i64>) -> impl Iterator<Item = i64> {
+        let times_ms = self.displaced_logs.keys().copied();
+        times_ms.filter(|time_ms| interval.start < *time_ms && *time_ms < interval.end)
     }
 
     /// Returns this state with the routes and the audit log that were first replaced after `time_ms`.

@@ -51,7 +51,9 @@ impl State {
             let shares_user_ids = revived.shares_user_ids(restored.snapshot.revision, self);
             revived.revive_headsets(&mut snapshot, shares_user_ids);
         }
-        restored.displaced_logs = match is_foreign {
+        let displaces_log = is_foreign
+            || request.has_version_3_rules() && !is_ancestor && self.has_other_origin(&restored);
+        restored.displaced_logs = match displaces_log {
             true => self.displace_log(request.time_ms),
             false => self.displaced_logs.clone(),
         };
@@ -246,6 +248,16 @@ impl State {
     /// Keeps the routes and the version. Whoever holds a lost change then follows the new lineage,
     /// and no other change gets the lost one's revision.
     pub(crate) fn start_lineage(&mut self, min_lineage: u32, skips_call_ids: bool) {
+        self.continue_in_lineage(min_lineage, skips_call_ids, "a forced recovery");
+    }
+
+    /// Like `start_lineage`, with the `cause` that the administration log names.
+    pub(super) fn continue_in_lineage(
+        &mut self,
+        min_lineage: u32,
+        skips_call_ids: bool,
+        cause: &str,
+    ) {
         let (request, replaced) = (self.build_recovery_request(), self.snapshot.revision);
         let lineage = Lineage(replaced.lineage.0.saturating_add(1).max(min_lineage));
         let mut snapshot = self.snapshot.start_lineage(lineage);
@@ -256,7 +268,7 @@ impl State {
         snapshot.recovery.replaced_revisions.insert(snapshot.revision, replaced);
         snapshot.recovery.apply_update(Some(&build_recovery_update(self, &request, true)));
         self.replace_snapshot(snapshot);
-        let summary = format!("continue {replaced} as lineage {lineage}, after a forced recovery");
+        let summary = format!("continue {replaced} as lineage {lineage}, after {cause}");
         self.administration_log.append_record(&request, summary);
     }
 

@@ -1,0 +1,39 @@
+"""A rebuilt cluster lists its sites in another order. For an interval that starts before its
+restore, a dispatcher must get the timelines of their own site's channels, and of no other.
+
+--control keeps the order."""
+
+import shutil
+import time
+
+from recording_cluster import CONTROLS, RECORDERS, RELAYS, format_time, run_scenario
+
+SITES = {"north": CONTROLS + RELAYS + RECORDERS, "south": ["relay-3"]}
+
+
+def run_case(cluster, is_control):
+    for name, site in (("Crane", "north"), ("Yard", "south")):
+        cluster.run_ctl("channel", "add", name, "--recorded", "--site", site)
+    started_at = time.time()
+    time.sleep(1)
+    cluster.run_ctl("channel", "remove", "Yard")
+    cluster.run_ctl("backup", "--output", "other.backup")
+    for name in list(cluster.processes):
+        cluster.stop_node(name)
+    for name in ("port", "run"):
+        shutil.rmtree(cluster.directory / name)
+    cluster.sites = SITES if is_control else dict(reversed(SITES.items()))
+    cluster.start_cluster()
+    cluster.run_ctl("restore", "other.backup", "--confirm")
+    token = cluster.get_json("token", "add", "desk", "--role", "dispatcher", "--site", "north")
+    interval = ["--from", format_time(started_at), "--until", format_time(time.time())]
+    is_allowed = {
+        name: not cluster.print_ctl(
+            "--token", token["token"], "recording", "timeline", name, *interval
+        ).returncode
+        for name in ("Crane", "Yard")
+    }
+    return is_allowed != {"Crane": True, "Yard": False} and f"north is allowed {is_allowed}"
+
+
+run_scenario(run_case, SITES)

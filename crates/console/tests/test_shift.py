@@ -102,3 +102,17 @@ def test_an_admin_marks_a_channel_and_grants_playback(console, cluster, crew):
             for account in cluster.call_api("/v1/accounts")
         )
     )
+
+
+def test_renaming_a_namesake_does_not_store_the_number_in_the_name(console, cluster, crew):
+    name, numbers = f"Jan Berg {crew.suffix}", [f"{prefix}{crew.suffix}" for prefix in [81, 82]]
+    cluster.apply_operations(
+        *({"op": "add_user", "name": name, "number": number} for number in numbers),
+        {"op": "join", "user": numbers[0], "channel": crew.channel},
+    )
+    console.find_member(crew.channel, f"{name} ({numbers[0]})").click()
+    console.click_button("Details")
+    shown_name = console.dialog.locator("[name=name]").input_value()
+    console.submit_dialog(name=shown_name.replace("Berg", "Bergh"), badge=f"J{crew.suffix}")
+    console.expect_change("Edit user")
+    assert cluster.run_ctl("user", "show", numbers[0])["name"] == f"Jan Bergh {crew.suffix}"

@@ -13,7 +13,7 @@ import {
   formatTime,
 } from "../dom.js";
 import { createNameList, showDialog, showMessage, showSecret } from "../forms.js";
-import { getSiteName, store } from "../store.js";
+import { foldCase, getSiteName, store } from "../store.js";
 
 /** @typedef {ReturnType<typeof createDialogSubmitter>} Submitter */
 
@@ -126,6 +126,20 @@ export function showChannelDialog(channel) {
   );
 }
 
+/**
+ * Omits the number that the board appends to the name of each namesake.
+ * @param {import("../store.js").User} user
+ */
+function getPlainName({ id, name, details: { number } }) {
+  const suffix = ` (${number})`;
+  if (!number || !name.endsWith(suffix)) return name;
+  const plainName = name.slice(0, -suffix.length);
+  const hasNamesake = [...store.users.values()].some(
+    (other) => other.id !== id && foldCase(other.name) === foldCase(`${plainName} (${other.details.number})`),
+  );
+  return hasNamesake ? plainName : name;
+}
+
 /** @param {import("../store.js").User} [user] Absent for a new user. */
 export async function showUserDialog(user) {
   const submitFromDialog = createDialogSubmitter(store.version, () => {
@@ -134,8 +148,9 @@ export async function showUserDialog(user) {
   });
   // The store updates `user` in place.
   const previous = user && { ...user, site: getSiteName(user), number: user.details.number ?? "" };
+  const shown = user && { ...user, name: getPlainName(user) };
   const fields = [
-    ...createCommonFields(user),
+    ...createCommonFields(shown),
     createField("Employee number", "number", { value: previous?.number ?? "" }),
     createField(user ? "New badge" : "Badge", "badge", { type: "password", autocomplete: "new-password" }),
     user && createCheckbox("Block the present badge", "blocksBadge"),
@@ -157,7 +172,7 @@ export async function showUserDialog(user) {
         const operation = { op: "add_user", ...values, number: number || undefined };
         return submitAddition({ summary: `Add user ${name}` }, [operation], badges);
       }
-      const edited = selectEditedValues(values, previous);
+      const edited = selectEditedValues(values, { ...previous, name: shown?.name });
       const operations = edited ? [{ op: "update_user", user: previous.name, ...edited }] : [];
       return (
         (edited || badges.length > 0) &&

@@ -44,6 +44,8 @@ def test_undoing_a_join_keeps_a_later_assignment(console, cluster, crew, method)
     console.submit_dialog(name=crew.other_channel)
     console.expect_change("Join")
     version = re.search(r"Version (\d+)", console.last_change.inner_text())[1]
+    undo_button = console.last_change.get_by_role("button", name="Undo")
+    expect(undo_button).to_be_visible()
     roster = f"Name;Channel\n{crew.talker};{crew.other_channel}".encode()
     if method == "apply":
         cluster.call_api("/v1/rosters/apply", roster)
@@ -55,7 +57,7 @@ def test_undoing_a_join_keeps_a_later_assignment(console, cluster, crew, method)
         cluster.apply_operations(
             {"op": "move", "user": crew.talker, "from": crew.channel, "to": crew.other_channel}
         )
-    expect(console.last_change.get_by_role("button", name="Undo")).to_have_count(0)
+    expect(undo_button).to_have_count(0)
     with pytest.raises(HTTPError, match="409"):
         cluster.call_api(f"/v1/changes/{version}/undo", {"key": f"undo-{version}"})
 

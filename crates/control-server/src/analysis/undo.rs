@@ -6,7 +6,7 @@ use quayvox_control::{AuditRecord, RosterScope};
 use quayvox_routing::operation::{Join, Leave, Move, Mute, Unmute};
 use quayvox_routing::{
     Affected, Applied, Channel, ChannelId, EntityKind, NameKey, Operation, SiteId, Snapshot, User,
-    UserId,
+    UserId, UserKind,
 };
 
 use super::name_ids::{NameIds, Reference};
@@ -18,7 +18,7 @@ use crate::state::NodeState;
 pub fn translate_inverse(
     state: &NodeState,
     record: &AuditRecord,
-    inverse: &mut [Operation],
+    inverse: &mut Vec<Operation>,
 ) -> Result<(), String> {
     let references = Reference::collect_from(inverse).into_iter();
     let names = BTreeSet::from_iter(
@@ -40,6 +40,7 @@ pub fn translate_inverse(
     let snapshot = state.snapshot_cache.rebuild_snapshot(state, revision);
     let snapshot = snapshot.ok_or("a name or setting may have changed")?;
     omit_unchanged_settings(&snapshot, inverse);
+    omit_signed_out_browsers(&snapshot, &state.snapshot, inverse);
     let ids = NameIds::from_operations(&snapshot, inverse);
     let mut translator = NameTranslator::new(ids, &state.snapshot);
     inverse.iter_mut().try_for_each(|operation| translator.translate_operation(operation))
@@ -82,6 +83,20 @@ fn omit_unchanged_settings(after: &Snapshot, inverse: &mut [Operation]) {
             }
             _ => {}
         }
+    }
+}
+
+/// A sign-out removes a browser user with its routes. This removes the operations on each one that
+/// `after` has and `current` lacks, unless `inverse` has no others.
+fn omit_signed_out_browsers(after: &Snapshot, current: &Snapshot, inverse: &mut Vec<Operation>) {
+    let is_obsolete = |operation: &Operation| {
+        let user = operation.get_user_name().and_then(|name| after.find_user(name));
+        user.is_some_and(|user| {
+            user.kind == UserKind::Browser && !current.users.contains_key(&user.id)
+        })
+    };
+    if !inverse.iter().all(is_obsolete) {
+        inverse.retain(|operation| !is_obsolete(operation));
     }
 }
 
@@ -301,7 +316,8 @@ impl UndoneChange {
 
     fn has_user_conflict(&self, id: UserId, later: &Snapshot) -> bool {
         let (Some(after), Some(user)) = (self.after.users.get(&id), later.users.get(&id)) else {
-            return true;
+            // The undo omits a browser user who has signed out.
+            return self.after.users.get(&id).is_none_or(|user| user.kind != UserKind::Browser);
         };
         let get_membership = |snapshot: &Snapshot, channel: &ChannelId| {
             let channel = snapshot.channels.get(channel)?;

@@ -50,6 +50,23 @@ export const isRetainedByDefault = ({ user, channel, isExplicit }) =>
     (!isExplicit && (channel.priority || user.isBrowser || user.listenOnly.includes(channel.id))));
 
 /**
+ * Returns the users whom only their channel has selected, and who are not of its crew. A mute would
+ * silence them on every channel, and in the answer to an emergency.
+ * @param {Membership[]} memberships
+ */
+export function listNonCrewNames(memberships) {
+  const crewNames = new Set(
+    listNames(
+      memberships.filter(
+        (item) => item.isExplicit || (hasSpeakRight(item) && !item.user.isBrowser && !item.user.dispatcher),
+      ),
+    ),
+  );
+  if (crewNames.size === 0) return [];
+  return listNames(memberships.filter(({ user }) => !user.muted && !crewNames.has(user.name)));
+}
+
+/**
  * Names the channels that are left, with a checkbox for each that is retained by default.
  * @param {Membership[]} memberships
  */

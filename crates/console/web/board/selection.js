@@ -14,6 +14,7 @@ import {
   describeChannels,
   isRetainedByDefault,
   listNames,
+  listNonCrewNames,
   listUnselectedNames,
   needsSource,
   planMove,
@@ -132,10 +133,28 @@ export class Selection {
 
   /** @param {"Mute" | "Unmute"} verb */
   #setMuted(verb) {
-    this.#submitOperations(
-      describeChange(verb, [...this.memberships.values()]),
-      this.#listNames().map((user) => ({ op: verb.toLowerCase(), user })),
-    );
+    const memberships = [...this.memberships.values()];
+    /** @type {(changed: Membership[]) => [import("../changes.js").ChangeDescription, object[]]} */
+    const buildChange = (changed) => [
+      describeChange(verb, changed),
+      listNames(changed).map((user) => ({ op: verb.toLowerCase(), user })),
+    ];
+    const nonCrewNames = new Set(verb === "Mute" ? listNonCrewNames(memberships) : []);
+    if (nonCrewNames.size === 0) return this.#submitOperations(...buildChange(memberships));
+    const crew = memberships.filter(({ user }) => !nonCrewNames.has(user.name));
+    const others = memberships.filter(({ user }) => nonCrewNames.has(user.name));
+    const { summary, names } = describeChange("Also mute", others);
+    const [crewChange, fullChange] = [crew, memberships].map(buildChange);
+    const fields = [
+      createNameList(listNames(crew), "This affects ", Infinity),
+      createCheckbox(summary, "mutesAll"),
+      names && createNameList(names),
+      createElement("p", {}, "A muted user cannot talk on any channel, or answer an emergency."),
+    ];
+    showDialog(crewChange[0].summary, fields, "Mute", ({ mutesAll }) => {
+      submitChange(...(mutesAll ? fullChange : crewChange), this.#baseVersion);
+      this.clearAll();
+    });
   }
 
   #leaveChannels() {

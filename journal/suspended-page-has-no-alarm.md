@@ -16,7 +16,7 @@ code of the page can sound. A crew on a safety-critical channel is warned by its
 **Not verified.** Headless Chromium ignored `Page.setWebLifecycleState`, so the locks' effect on a browser's own decision is
 untested.
 
-**Cost.** A forward step of the machine's clock by over 5 s gives one false alarm.
+**Cost.** A forward step of the machine's clock by over 5 s gave a false alarm, [since fixed](clock-step-alarms-browser.md).
 
 **Test.** `test_a_page_that_was_suspended_alarms_until_it_is_acknowledged` in `crates/console/tests/test_voice.py`, which stops
 the renderer.

@@ -417,11 +417,31 @@ def test_voice_returns_promptly_after_repeated_outages(cluster, voice, relays):
             voice.page.wait_for_timeout(200)
 
 
-def test_a_page_that_was_suspended_alarms_until_it_is_acknowledged(voice, voice_browser):
-    session = voice_browser.new_browser_cdp_session()
+def suspend_pages(browser):
+    session = browser.new_browser_cdp_session()
     processes = session.send("SystemInfo.getProcessInfo")["processInfo"]
     with pause_processes(*(item["id"] for item in processes if item["type"] == "renderer")):
         time.sleep(6)
+
+
+def test_a_silenced_microphone_alarm_does_not_hide_a_suspension(open_voice, voice_browser, sound):
+    voice = open_voice(permissions=[])
+    silence_button = voice.alarm.get_by_role("button", name="Silence")
+    expect(voice.alarm).to_contain_text("microphone is blocked")
+    silence_button.press("Enter")
+    expect(silence_button).to_be_disabled()
+    suspend_pages(voice_browser)
+    expect(voice.alarm).to_contain_text("page was suspended")
+    # Any cue of the resumption has ended by then.
+    time.sleep(4)
+    wait_until(lambda: measure_tone(sound.record_loudspeaker(BROWSER, 0.5), 660) > HEARD_RMS)
+    silence_button.press("Enter")
+    expect(voice.alarm).to_contain_text("microphone is blocked")
+    expect(silence_button).to_be_disabled()
+
+
+def test_a_page_that_was_suspended_alarms_until_it_is_acknowledged(voice, voice_browser):
+    suspend_pages(voice_browser)
     banner = voice.page.locator(".voice-alarm:visible")
     expect(banner).to_contain_text("page was suspended")
     banner.get_by_role("button", name="Silence").press("Enter")
@@ -429,12 +449,31 @@ def test_a_page_that_was_suspended_alarms_until_it_is_acknowledged(voice, voice_
     assert voice.page.evaluate("navigator.locks.query().then(({ held }) => held.length)") == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a step of the clock is taken for a sleep")
 def test_a_step_of_the_clock_gives_no_alarm(voice):
     [worker] = (worker for worker in voice.page.workers if "voice/worker" in worker.url)
     worker.evaluate("{ const getTime = Date.now; Date.now = () => getTime() + 60_000; } 0")
     time.sleep(3)
     assert voice.page.locator(".voice-alarm:visible").count() == 0
+
+
+@pytest.mark.parametrize("is_online", [True, False])
+def test_a_sleep_that_stops_the_monotonic_clock_gives_an_alarm(voice, voice_browser, is_online):
+    [worker] = (worker for worker in voice.page.workers if "voice/worker" in worker.url)
+    for context in [voice.page, worker]:
+        context.evaluate("""() => {
+          const readTime = performance.now.bind(performance);
+          let [previousTime, sleepMs] = [readTime(), 0];
+          performance.now = () => {
+            const time = readTime();
+            if (time - previousTime > 5000) sleepMs += time - previousTime;
+            previousTime = time;
+            return time - sleepMs;
+          };
+        }""")
+    if not is_online:
+        voice.page.route("**/v1/session", lambda route: None)
+    suspend_pages(voice_browser)
+    expect(voice.alarm).to_contain_text("page was suspended")
 
 
 @contextmanager
@@ -479,6 +518,52 @@ def test_moving_a_crew_leaves_the_dispatchers_talk_channel(console, cluster, voi
     console.expect_change("Move")
     assert cluster.run_ctl("user", "show", f"{account} (console)")["channels"] == [crew.channel]
     expect(voice.talk_button).to_contain_text(crew.channel)
+
+
+@pytest.mark.parametrize("mutes_dispatcher", [False, True])
+def test_muting_a_crew_asks_about_its_dispatcher(
+    console, cluster, voice, account, crew, mutes_dispatcher
+):
+    expect(console.find_member(crew.channel, account)).to_be_visible()
+    console.click_button(crew.channel)
+    console.click_button("Mute")
+    console.dialog.get_by_label(f"Also mute {account}").set_checked(mutes_dispatcher)
+    console.submit_dialog()
+    console.expect_change("Mute")
+    assert cluster.run_ctl("user", "show", crew.talker)["muted"]
+    assert cluster.run_ctl("user", "show", f"{account} (console)")["muted"] == mutes_dispatcher
+
+
+@pytest.mark.parametrize("signs_in_again", [False, True])
+def test_a_sign_out_does_not_block_the_undo_of_a_channels_removal(
+    console, cluster, open_voice, voice, account, crew, signs_in_again
+):
+    user = f"{account} (console)"
+    mute_version = cluster.run_ctl("mute", user)["version"]
+    console.find_region(crew.channel).get_by_role("button", name="Edit").click()
+    console.click_button("Remove channel")
+    console.click_button("Confirm")
+    console.expect_change("Remove channel")
+    version = re.search(r"Version (\d+)", console.last_change.inner_text())[1]
+    cluster.run_ctl("session", "revoke", f"--account={account}")
+    expect(voice.page.get_by_text("Your session has ended")).to_be_visible()
+    if signs_in_again:
+        open_voice()
+    assert cluster.call_api(f"/v1/changes/{version}/undo")["users"] == [crew.listener, crew.talker]
+    console.click_button("Undo")
+    console.expect_change("Undo: Remove channel")
+    expect(console.find_region(crew.channel).locator(".member")).to_have_count(2)
+    with pytest.raises(HTTPError, match="409"):
+        cluster.call_api(f"/v1/changes/{mute_version}/undo")
+
+
+def test_an_answer_waits_for_the_relays_of_another_site(cluster, voice, relays, crew, other_native):
+    voice.click_button("Turn voice off")
+    other_native.send_command("emergency")
+    voice.page.get_by_role("button", name="Answer").wait_for()
+    with pause_processes(*(relay["pid"] for relay in relays if relay["site"] == "site-0")):
+        voice.page.get_by_role("button", name="Answer").press("Enter")
+        expect(voice.talk_button).to_contain_text(f"Emergency: {crew.listener}")
 
 
 def test_the_end_of_a_session_with_voice_sounds_an_alarm(cluster, voice, sound, account):

@@ -6,6 +6,7 @@ import { startInterval } from "../timers.js";
 import {
   findProblem,
   getAudibleStatus,
+  isPlayingEmergency,
   isStarting,
   sendCommand,
   startVoice,
@@ -18,15 +19,38 @@ const NOTE_FREQUENCIES = [660, 520, 400];
 const NOTE_DURATION_S = 0.18;
 const TONE_GAIN = 0.4;
 
-let silencedCause = "";
+/** @type {Set<string>} */
+const silencedCauses = new Set();
 
-/** @returns {import("./client.js").Problem | undefined} */
-export function findAlarm() {
+/** @type {(problem?: import("./client.js").Problem) => boolean} */
+const preventsHearing = (problem) => !!problem?.title.startsWith("Cannot hear");
+
+/** @returns {import("./client.js").Problem[]} The most urgent first. */
+function listAlarms() {
   const problem = findProblem();
-  if (problem) return isStarting() ? undefined : problem;
+  if (problem && isStarting()) return [];
+  if (problem && preventsHearing(problem)) return [problem];
+  const alarms = problem ? [problem] : [];
   const names = voice.client?.status?.lost_members.join(", ");
-  if (names) return { title: "Contact lost", cause: `speech does not pass to or from ${names}` };
-  return voice.suspension ? { title: "Speech may have been missed", cause: voice.suspension } : undefined;
+  if (names) alarms.push({ title: "Contact lost", cause: `speech does not pass to or from ${names}` });
+  if (voice.suspension) alarms.push({ title: "Speech may have been missed", cause: voice.suspension });
+  return alarms;
+}
+
+/**
+ * A silenced alarm, such as that of a page with no microphone, does not hide a later one.
+ * @returns {import("./client.js").Problem | undefined}
+ */
+export function findAlarm() {
+  const alarms = listAlarms();
+  return alarms.find(({ cause }) => !silencedCauses.has(cause)) ?? alarms[0];
+}
+
+function removeEndedSilences() {
+  const alarms = listAlarms();
+  if (preventsHearing(alarms[0])) return;
+  for (const cause of silencedCauses)
+    if (!alarms.some((alarm) => alarm.cause === cause)) silencedCauses.delete(cause);
 }
 
 /** @param {AbortSignal} signal */
@@ -34,8 +58,10 @@ export function createAlarmBanner(signal) {
   const [title, cause] = [createElement("strong", {}), createElement("span", {})];
   const takeOverButton = createButton("Use this tab", startVoice);
   const silenceButton = createButton("Silence", () => {
-    silencedCause = findAlarm()?.cause ?? "";
-    if (silencedCause === voice.suspension) voice.suspension = "";
+    const alarm = findAlarm();
+    if (preventsHearing(alarm)) silencedCauses.clear();
+    if (alarm?.cause === voice.suspension) voice.suspension = "";
+    else if (alarm) silencedCauses.add(alarm.cause);
     sendCommand("acknowledge");
   });
   const properties = { className: "voice-alarm alert", role: "alert", hidden: true };
@@ -44,7 +70,7 @@ export function createAlarmBanner(signal) {
     const alarm = findAlarm();
     banner.hidden = !alarm;
     takeOverButton.hidden = !voice.client?.status?.is_replaced;
-    silenceButton.disabled = alarm?.cause === silencedCause;
+    silenceButton.disabled = silencedCauses.has(alarm?.cause ?? "");
     setText(title, alarm?.title ?? "");
     setText(cause, alarm ? `${formatError(alarm.cause).replace(/\.$/, "")}.` : "");
   }, signal);
@@ -62,9 +88,12 @@ export function startVoiceAlarm() {
       shownTitle = title;
       publishUpdate("status");
     }
-    if (!cause) silencedCause = "";
-    const isEngineAudible = getAudibleStatus()?.alarms.length;
-    if (cause === silencedCause || isEngineAudible || performance.now() - playedAt < TONE_INTERVAL_MS) return;
+    removeEndedSilences();
+    if (!cause || silencedCauses.has(cause)) return;
+    // The engine has no alarm for a suspension, and lists its silenced alarms too.
+    const isEngineAudible =
+      cause === voice.suspension ? isPlayingEmergency() : getAudibleStatus()?.alarms.length;
+    if (isEngineAudible || performance.now() - playedAt < TONE_INTERVAL_MS) return;
     playedAt = performance.now();
     playTone((audio ??= new AudioContext()));
   });

@@ -8,6 +8,7 @@ import {
   linkParameters,
   moveSession,
   postJson,
+  sendRequest,
   server,
   takeLinkParameter,
 } from "../api.js";
@@ -35,6 +36,8 @@ const START_TIMEOUT_MS = 5000;
 const MAX_MISSED_CHECK_COUNT = 3;
 /** A longer interval between the ticks of the Worker is a suspension. */
 const MAX_TICK_INTERVAL_MS = 5000;
+const CLOCK_REQUEST_TIMEOUT_MS = 2000;
+const DATE_HEADER_RESOLUTION_MS = 1000;
 const DEPARTURE_DELAY_MS = 200;
 const WORKER_CHECK_INTERVAL_MS = 500;
 
@@ -65,6 +68,19 @@ export const subscribeToVoice = (listener, signal) =>
 
 export const publishVoiceUpdate = () => updates.dispatchEvent(new Event("update"));
 
+/**
+ * Resolves to bounds of the control node's clock minus `performance.now`, which are NaN with no answer.
+ * @returns {Promise<{origin: string, minOffsetMs: number, maxOffsetMs: number}>}
+ */
+async function measureClockOffset() {
+  const [origin, sentAt] = [server.origin, performance.now()];
+  const signal = AbortSignal.timeout(CLOCK_REQUEST_TIMEOUT_MS);
+  const response = await sendRequest("/v1/session", { signal }).catch(() => undefined);
+  const time = Date.parse(response?.headers.get("Date") ?? "");
+  const maxOffsetMs = time + DATE_HEADER_RESOLUTION_MS - sentAt;
+  return { origin, minOffsetMs: time - performance.now(), maxOffsetMs };
+}
+
 /** One run of the Worker. */
 class WorkerClient {
   /** @type {HeadsetStatus | undefined} */
@@ -79,6 +95,8 @@ class WorkerClient {
   #identity = "";
   #nextGrantAt = Infinity;
   #isStopped = false;
+  /** Measured again at each grant, because the clocks drift. */
+  #clockOffset = measureClockOffset();
 
   constructor() {
     this.#worker.onmessage = ({ data }) => this.#isStopped || this.#handleEvent(data);
@@ -126,8 +144,7 @@ class WorkerClient {
         return this.#renewGrant();
       case "tick":
         this.missedCheckCount = 0;
-        if (message.intervalMs > MAX_TICK_INTERVAL_MS)
-          voice.suspension = `this page was suspended for ${Math.round(message.intervalMs / 1000)} s, until ${formatShortTime(Date.now())}. Keep it visible and the screen unlocked`;
+        this.#checkSuspension(message);
         this.devices.repairDevices();
         this.#worker.postMessage({ type: "heartbeat", ...this.devices.measureLatencies() });
         return performance.now() >= this.#nextGrantAt && this.#renewGrant();
@@ -155,6 +172,20 @@ class WorkerClient {
     }
   }
 
+  /** @param {{intervalMs: number, monotonicIntervalMs: number}} tick */
+  async #checkSuspension({ intervalMs, monotonicIntervalMs }) {
+    const durationMs = Math.max(intervalMs, monotonicIntervalMs);
+    if (durationMs <= MAX_TICK_INTERVAL_MS) return;
+    const message = `this page was suspended for ${Math.round(durationMs / 1000)} s, until ${formatShortTime(Date.now())}. Keep it visible and the screen unlocked`;
+    if (monotonicIntervalMs <= MAX_TICK_INTERVAL_MS) {
+      // The machine has slept, or its clock has stepped. Only another host's clock can exclude a sleep.
+      const [before, after] = await Promise.all([this.#clockOffset, measureClockOffset()]);
+      const maxGapMs = monotonicIntervalMs + after.maxOffsetMs - before.minOffsetMs;
+      if (before.origin === after.origin && maxGapMs <= MAX_TICK_INTERVAL_MS) return;
+    }
+    if (!this.#isStopped) voice.suspension = message;
+  }
+
   async #renewGrant() {
     this.#nextGrantAt = Infinity;
     try {
@@ -164,6 +195,7 @@ class WorkerClient {
       if (previousIdentity && previousIdentity !== identity)
         return restartVoice("this page's headset was revoked");
       this.#identity = identity;
+      this.#clockOffset = measureClockOffset();
       const state = sessionStorage.getItem(`${STATE_KEY}:${identity}`);
       this.#worker.postMessage({
         type: "grant",

@@ -6,16 +6,19 @@ import { publishVoiceUpdate, sendCommand, subscribeToVoice, voice } from "./clie
 
 /** A speak right that arrives later than this no longer takes the talk button. */
 const SELECTION_TIMEOUT_MS = 5000;
+/** For this long after a request, its timeout restarts while no relay answers. */
+const LINK_TIMEOUT_MS = 30_000;
 
 /** @typedef {(channel: import("./client.js").ChannelStatus) => boolean} ChannelFilter */
 
-/** @type {{command: string, isTarget: ChannelFilter, expiresAt: number} | undefined} */
+/** @type {{command: string, isTarget: ChannelFilter, requestedAt: number, expiresAt: number} | undefined} */
 let pendingSelection;
 
 /** @type {(command: string, isTarget: ChannelFilter) => void} */
 export const requestSelection = (command, isTarget) => {
   cancelSelection();
-  pendingSelection = { command, isTarget, expiresAt: performance.now() + SELECTION_TIMEOUT_MS };
+  const requestedAt = performance.now();
+  pendingSelection = { command, isTarget, requestedAt, expiresAt: requestedAt + SELECTION_TIMEOUT_MS };
   publishVoiceUpdate();
 };
 
@@ -40,7 +43,10 @@ function applyPendingSelection() {
     cancelSelection();
     return showToast("Your talk button did not change. Check its target, and try again.");
   }
-  if (!voice.client?.status?.channels.find(pendingSelection.isTarget)?.can_speak) return;
+  const [status, now] = [voice.client?.status, performance.now()];
+  if (voice.isOn && !status?.is_link_up && now - pendingSelection.requestedAt < LINK_TIMEOUT_MS)
+    pendingSelection.expiresAt = now + SELECTION_TIMEOUT_MS;
+  if (!status?.channels.find(pendingSelection.isTarget)?.can_speak) return;
   sendCommand(pendingSelection.command);
   cancelSelection();
 }

@@ -99,12 +99,13 @@ initializeModule().then(() => {
   key = new DeviceKey();
   postMessage({ event: "loaded", certificate_request: key.getCertificateRequest() });
   // `performance.now` may stop while the machine sleeps.
-  let tickTime = Date.now();
+  let [tickTime, monotonicTickTime] = [Date.now(), performance.now()];
   // Unlike the page's timers, this one keeps its rate in a hidden tab.
   setInterval(() => {
     if (performance.now() > pressExpiresAt) HANDLERS.command({ command: "release" });
     executeCommand("status");
-    postMessage({ event: "tick", intervalMs: Date.now() - tickTime });
-    tickTime = Date.now();
+    const [intervalMs, monotonicIntervalMs] = [Date.now() - tickTime, performance.now() - monotonicTickTime];
+    postMessage({ event: "tick", intervalMs, monotonicIntervalMs });
+    [tickTime, monotonicTickTime] = [Date.now(), performance.now()];
   }, STATUS_INTERVAL_MS);
 });

@@ -147,7 +147,8 @@ async fn allow_other_origins(request: Request, next: Next) -> Response {
         ];
         (any_origin, preflight).into_response()
     } else if request.headers().contains_key(header::AUTHORIZATION) && !is_sign_in {
-        (any_origin, next.run(request).await).into_response()
+        let exposed_headers = [(header::ACCESS_CONTROL_EXPOSE_HEADERS, "date")];
+        (any_origin, exposed_headers, next.run(request).await).into_response()
     } else {
         next.run(request).await
     }

@@ -13,4 +13,16 @@ Process cases are under `testing/processes/cases`.
 | Another cluster's 0.1.0 directory is accepted | That format has no cluster id. With equal names and addresses, nothing tells it from the node's own | `operator/foreign-legacy-directory-is-accepted` |
 | A CA of 0.1.0 has no name constraints | A new certificate for the same key leaves the installed copies valid for any name. Only a rotation retires that key | `operator/legacy-ca-has-no-name-constraints` |
 | Old disks at a whole site revive a revoked token | Its nodes get the same input as after [a power cut](power-cut-with-dead-site-hides-emergency.md), when they must show emergencies. A running headset with a newer view could tell the two apart; that is untried | `history/old-disk-accepts-revoked-token --case old --site` |
+| Each control node counts failed sign-ins by itself | Sign-in must work on a node that is cut off, which cannot learn the others' counts. Sharing them while connected needs a new message between control nodes, and would divide the rate of guesses only by their number. The API's limits say "on each node". Not built | `history/sign-in-limit-holds-per-node` |
 | A headset that missed a confirmed rotation cannot connect | It trusts only the retired key. It could not tell the cluster from that key's thief | `operator/headset-misses-rotation` |
+
+## Default settings
+
+Each of these four needs a stolen file or host. These are arguments from the design; no fix was built.
+
+- **Short badges.** Backups and state files are written for their owner only. A backup is enough to rebuild a cluster that accepts the badge, and a
+  state file to restart a device that does. So each file decides whether a guess is right, whatever its hash, and four digits are 10,000 guesses. Only a secret
+  outside the file helps: a passphrase at each restore, or a TPM in each device. Files of 0.2.0 would stay searchable.
+- **A stolen control host.** It holds the CA's key and a copy of the cluster's state, so it can do whatever a real control node can. No message can tell the two apart.
+- **A compromised relay.** Each hop has its own key, so a relay holds the speech. Keys for each channel would be a new wire protocol, which 0.2.0 headsets cannot use.
+- **A CA of 0.1.0.** The risk is in browsers that trust that root, which no control node can change. A new cluster has the constraints.

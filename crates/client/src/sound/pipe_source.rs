@@ -367,20 +367,34 @@ mod tests {
         }
     }
 
-    #[test]
-    fn the_latency_includes_the_wait_of_250_ms_chunks() {
+    /// Returns the latency of the source, and that of its last block, which listeners see.
+    fn measure_latencies_of_250_ms_chunks() -> (Duration, Duration) {
         let (reader, mut writer) = std::io::pipe().unwrap();
         let mut source =
             PipeSource::new(OwnedFd::from(reader).into(), &Context::create().unwrap().0);
         source.mark_ready();
+        let mut block_latency = Duration::ZERO;
         for tick in 1..1000 {
             if tick % 50 == 0 {
                 writer.write_all(&[0; 2 * BLOCK_LENGTH * 50]).unwrap();
             }
-            source.read_blocks(LocalTime::MIN_START + Duration::from_millis(5 * tick), &mut |_| {});
+            let now = LocalTime::MIN_START + Duration::from_millis(5 * tick);
+            source.read_blocks(now, &mut |block| block_latency = now - block.end_time);
         }
-        let latency = source.get_latency();
+        (source.get_latency(), block_latency)
+    }
+
+    #[test]
+    fn the_latency_includes_the_wait_of_250_ms_chunks() {
+        let (latency, _) = measure_latencies_of_250_ms_chunks();
         assert!(latency >= Duration::from_millis(240), "the latency is {latency:?}");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue:")]
+    fn capture_times_include_the_wait_of_250_ms_chunks() {
+        let (_, latency) = measure_latencies_of_250_ms_chunks();
+        assert!(latency >= Duration::from_millis(240), "known issue: the latency is {latency:?}");
     }
 
     #[test]

@@ -33,3 +33,13 @@ fn a_rebooted_majority_accepts_changes_while_one_voter_stays_down() {
     let outcome = cluster.execute_request(1, build_request("bo"));
     assert!(matches!(outcome, Outcome::Acknowledged(_)), "known issue: the outcome is {outcome:?}");
 }
+
+/// See `journal/raft-advisories.md`.
+#[test]
+#[should_panic(expected = "known issue:")]
+fn no_dependency_of_raft_has_an_advisory() {
+    let lock_file = include_str!("../../../../Cargo.lock");
+    for entry in ["name = \"protobuf\"\nversion = \"2.", "name = \"fxhash\""] {
+        assert!(!lock_file.contains(entry), "known issue: Cargo.lock has {entry:?}");
+    }
+}

@@ -20,8 +20,6 @@ use crate::notice::{
 /// The user's settings that the engine does not hold.
 pub struct Controls {
     pub(crate) directory: Directory,
-    /// The sender of the emergency that the user answered last.
-    answered_sender: Option<UserId>,
     /// `ClientSettings::channel` until it is selected. No other channel is selected
     /// meanwhile, so that no speech goes there.
     pub(crate) pending_channel: Option<String>,
@@ -34,7 +32,6 @@ impl Controls {
     pub(crate) fn new(credentials: &Credentials, channel: Option<String>) -> Self {
         Self {
             directory: Directory::new(credentials.topology.clone()),
-            answered_sender: None,
             pending_channel: channel.clone(),
             initial_channel: channel,
             user_name: credentials.name.as_str().into(),
@@ -164,7 +161,7 @@ impl Controls {
             (None, Some(sender)) => Some(find_alert(sender).context(
                 "the answered emergency is already acknowledged; answer or name another one",
             )?),
-            (None, None) => (self.answered_sender.and_then(find_alert))
+            (None, None) => (engine.get_last_answered_sender().and_then(find_alert))
                 .or_else(|| alerts.iter().find(|alert| alert.id.user != user.id.0)),
         };
         let id = alert.context("no such emergency is open")?.id;
@@ -189,9 +186,7 @@ impl Controls {
             (open.is_some(), is_last, open.map(|alert| Reverse(alert.age_ms)))
         });
         let sender = sender.context("there is no such emergency that this user may answer")?;
-        engine.answer_emergency(now, sender).context("cannot answer")?;
-        self.answered_sender = Some(sender);
-        Ok(())
+        engine.answer_emergency(now, sender).context("cannot answer")
     }
 
     /// `reference` is the present name or that at the press, an employee number, or `Anna (4711)`.

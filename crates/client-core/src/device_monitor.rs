@@ -16,6 +16,8 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InputKind {
     None,
+    /// That of a listen-only start. It counts as a `Microphone` in any other talk mode.
+    Optional,
     Microphone,
     /// A program or a file, which has digital silence between its words.
     Stream,
@@ -28,6 +30,8 @@ pub struct DeviceMonitor {
     constant_sample_count: usize,
     /// When the input last delivered a block.
     read_at: LocalTime,
+    /// When the input was last allowed to deliver no block.
+    idle_at: LocalTime,
     /// The latest output position, and when it changed.
     output_position: (u64, LocalTime),
     faults: DeviceFaults,
@@ -41,6 +45,7 @@ impl DeviceMonitor {
             constant_sample_count: 0,
             // Both devices are suspected until their first block.
             read_at: now - SUSPICION_TIMEOUT,
+            idle_at: now - SUSPICION_TIMEOUT,
             output_position: (0, now - SUSPICION_TIMEOUT),
             faults: DeviceFaults::default(),
         }
@@ -63,9 +68,19 @@ impl DeviceMonitor {
 
     /// Returns `faults` and the devices that have transferred no block for `FAULT_TIMEOUT`, for a
     /// shell whose drivers detect no stall.
-    pub fn add_stalls(&self, now: LocalTime, mut faults: DeviceFaults) -> DeviceFaults {
-        faults.is_microphone_lost |=
-            self.input != InputKind::None && now - self.read_at > FAULT_TIMEOUT;
+    pub fn add_stalls(
+        &mut self,
+        now: LocalTime,
+        mut faults: DeviceFaults,
+        mode: TalkOption,
+    ) -> DeviceFaults {
+        if matches!(
+            (self.input, mode),
+            (InputKind::None, _) | (InputKind::Optional, TalkOption::Off)
+        ) {
+            self.idle_at = now;
+        }
+        faults.is_microphone_lost |= now - self.read_at.max(self.idle_at) > FAULT_TIMEOUT;
         faults.is_earpiece_lost |= now - self.output_position.1 > FAULT_TIMEOUT;
         faults
     }
@@ -109,7 +124,7 @@ impl DeviceMonitor {
             (InputKind::None, _) | (_, TalkOption::Off) => false,
             _ if channel.is_some_and(|channel| channel.safety_critical) => true,
             (_, TalkOption::Ptt) => engine.is_talking(),
-            (input, _) => input == InputKind::Microphone,
+            (input, _) => input != InputKind::Stream,
         }
     }
 }

@@ -94,11 +94,12 @@ pub struct HostedClient {
 }
 
 impl HostedClient {
-    /// `now_us` is on the host's monotonic clock. With `TalkOption::Off`, no microphone is expected.
+    /// `now_us` is on the host's monotonic clock. With `TalkOption::Off`, no microphone is
+    /// expected until the mode changes.
     pub fn start(settings: ClientSettings, now_us: u64) -> Result<Self> {
         let now = convert_time(now_us)?;
         let is_listen_only = settings.talk_mode == TalkOption::Off;
-        let input_kind = if is_listen_only { InputKind::None } else { InputKind::Microphone };
+        let input_kind = if is_listen_only { InputKind::Optional } else { InputKind::Microphone };
         // The host calls for each audio block, so it needs no wake-up.
         let core = ClientCore::start(settings, now, || {})?;
         Ok(Self {
@@ -147,8 +148,8 @@ impl HostedClient {
             self.apply_queued_command(queued);
         }
         let (now, core) = (self.now, &mut self.core);
-        let mut faults = self.monitor.add_stalls(now, self.reported_faults);
         let talk_mode = TalkOption::from(core.stack.engine.get_talk_mode());
+        let mut faults = self.monitor.add_stalls(now, self.reported_faults, talk_mode);
         faults.is_microphone_lost |=
             talk_mode != TalkOption::Off && self.input.latency > MAX_USABLE_INPUT_LATENCY;
         self.monitor.update_faults(now, faults, talk_mode, &mut core.stack.engine);

@@ -30,7 +30,7 @@ pub struct Options {
     /// A sound device, a WAV file, `none`, or `-` for raw 48 kHz mono s16le on standard input
     /// [default: the default device, or `none` with `--talk off`]
     #[arg(long, value_name = "SOURCE")]
-    input: Option<Endpoint>,
+    pub(crate) input: Option<Endpoint>,
     /// A sound device, a WAV file, `none`, or `-` for raw 48 kHz mono s16le on standard output
     #[arg(long, value_name = "SINK", default_value = "default")]
     pub(crate) output: Endpoint,

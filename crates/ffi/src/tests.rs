@@ -14,8 +14,12 @@ use super::*;
 
 const HEADER: &str = include_str!("../include/quayvox.h");
 
-/// Opens a headset whose cluster has no relay.
 fn open_headset(directory: &tempfile::TempDir) -> Box<Handle> {
+    open_headset_in_mode(directory, false)
+}
+
+/// Opens a headset whose cluster has no relay.
+fn open_headset_in_mode(directory: &tempfile::TempDir, is_listen_only: bool) -> Box<Handle> {
     let subject = Subject::new(Identity::Headset { user: UserId(1), headset: HeadsetId(1) });
     let tls = CertificateAuthority::generate().unwrap().issue_credentials(&subject).unwrap();
     let path = directory.path().join("alice.json");
@@ -29,7 +33,7 @@ fn open_headset(directory: &tempfile::TempDir) -> Box<Handle> {
         channel: null(),
         input_latency_us: 0,
         output_latency_us: 0,
-        is_listen_only: false,
+        is_listen_only,
         has_second_link: false,
     };
     let mut headset = null_mut();
@@ -158,4 +162,21 @@ fn closing_applies_the_commands_that_wait_for_audio() {
         state
     });
     assert_eq!(states[0], states[1]);
+}
+
+#[test]
+fn a_listen_only_headset_needs_a_microphone_only_in_another_mode() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut headset, mut times) = (open_headset_in_mode(&directory, true), (0..).step_by(5_000));
+    for (mode, block_count, expected) in
+        [("off", 300, false), ("ptt", 200, false), ("ptt", 100, true), ("off", 1, false)]
+    {
+        headset.execute_command(format!("mode {mode}").parse().unwrap()).unwrap();
+        for now_us in times.by_ref().take(block_count) {
+            headset.advance_time(now_us).unwrap();
+            headset.render_audio(&mut [0.0; 240]);
+            headset.poll_datagram();
+        }
+        assert_eq!(get_status(&mut headset)["is_microphone_lost"], expected, "mode {mode}");
+    }
 }

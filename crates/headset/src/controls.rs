@@ -191,8 +191,9 @@ impl Headset {
 
     /// If `now` is not after the latest emergency, the command was queued, and the mode applies to it.
     pub fn set_talk_mode(&mut self, now: LocalTime, talk_mode: TalkMode) {
-        self.lock.keeps_talk_mode =
-            self.requests.has_request(RequestKind::SignIn) || self.lock.is_view_pending();
+        if let Some(settings) = &mut self.lock.pending_settings {
+            settings.has_talk_mode = true;
+        }
         let (transmitter, mut context) = self.borrow_transmitter();
         let enables_voice = transmitter.get_mode() == TalkMode::Off && talk_mode != TalkMode::Off;
         transmitter.set_mode(now, talk_mode, &mut context);
@@ -238,6 +239,7 @@ impl Headset {
         view.get_talk_route(channel).ok_or(error)?;
         let was_in_call = self.transmitter.get_diversion().is_some_and(Diversion::is_call);
         self.divert_talk(Some(Diversion::Channel(channel)));
+        self.store.edit_record(|record| record.last_answered_sender = Some(sender.0));
         if was_in_call {
             self.end_call(now);
         }
@@ -247,6 +249,11 @@ impl Headset {
     /// Returns the sender of the emergency that has the talk button.
     pub fn get_answered_sender(&self) -> Option<UserId> {
         self.transmitter.get_diversion()?.get_channel()?.get_alert_sender()
+    }
+
+    /// Like `get_answered_sender`, but also after a hang-up or a restart.
+    pub fn get_last_answered_sender(&self) -> Option<UserId> {
+        self.store.get_record().last_answered_sender.map(UserId)
     }
 
     /// Calls the user with this name or employee number. From now on, bursts go only to the call.
@@ -347,7 +354,6 @@ impl Headset {
         let badge = validate_text(badge)?;
         self.require_pooled()?;
         self.lock.record_badge(&badge, self.rng.random());
-        self.lock.keeps_talk_mode = false;
         if !self.lone_worker.get_record().is_warning {
             self.record_activity(now);
         }
@@ -423,13 +429,17 @@ impl Headset {
         let view = self.views.applied.clone().or_else(|| decode_view(&self.store).map(Into::into));
         let is_held =
             view.is_some_and(|view| self.lock.get_alert_sender(&view) != self.config.user);
-        self.lone_worker.set_interval(now, interval_s, is_held);
+        if let Some(settings) = &mut self.lock.pending_settings {
+            settings.has_lone_worker_interval = true;
+        }
+        let is_by_holder = is_held || self.lock.pending_settings.is_some();
+        self.lone_worker.set_interval(now, interval_s, is_by_holder);
         self.update_lone_worker(now);
     }
 
-    /// Like `set_lone_worker_interval`, but it also applies to a pooled device's later holders.
+    /// Like `set_lone_worker_interval`, for each holder of a pooled device who has set none.
     pub fn set_device_lone_worker_interval(&mut self, now: LocalTime, interval_s: Option<u32>) {
-        self.lone_worker.set_interval(now, interval_s, false);
+        self.lone_worker.set_device_interval(now, interval_s);
         self.update_lone_worker(now);
     }
 

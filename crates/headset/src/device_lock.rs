@@ -91,8 +91,15 @@ pub(crate) struct DeviceLock {
     /// Each holder starts with no talk channel, until the shell selects one.
     pub suspends_selection: bool,
     pub has_selection_reset: bool,
-    /// The talk mode was set during the latest sign-in, so it is the next holder's own.
-    pub keeps_talk_mode: bool,
+    /// `Some` from a badge until its sign-in fails or is in the view.
+    pub pending_settings: Option<HolderSettings>,
+}
+
+/// What the owner of a badge has set before the view that resets the device's settings.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct HolderSettings {
+    pub has_talk_mode: bool,
+    pub has_lone_worker_interval: bool,
 }
 
 impl DeviceLock {
@@ -103,7 +110,7 @@ impl DeviceLock {
             was_locked_since_pong: false,
             suspends_selection: false,
             has_selection_reset: false,
-            keeps_talk_mode: false,
+            pending_settings: None,
         }
     }
 
@@ -141,11 +148,6 @@ impl DeviceLock {
         view.user.id != self.device && self.record.applied_version >= self.record.accepted_version
     }
 
-    /// Returns whether an accepted request is not yet in the view.
-    pub fn is_view_pending(&self) -> bool {
-        self.get_device_version().0 > self.record.applied_version
-    }
-
     /// Returns the last known change of the holder.
     pub fn get_device_version(&self) -> Version {
         let record = &self.record;
@@ -175,7 +177,8 @@ impl DeviceLock {
 
     /// Returns the request for `find_resumed_owner`, unless a sign-in is already accepted.
     pub fn start_resumption(&mut self) -> Option<RequestAction> {
-        let owner = self.find_resumed_owner().filter(|_| !self.is_view_pending())?;
+        let is_current = self.get_device_version().0 == self.record.applied_version;
+        let owner = self.find_resumed_owner().filter(|_| is_current)?;
         self.record.has_unresolved_resumption = true;
         Some(RequestAction::ResumeHolding(owner))
     }
@@ -194,6 +197,7 @@ impl DeviceLock {
 
     /// `random_bits` become the salt at the first badge.
     pub fn record_badge(&mut self, badge: &str, random_bits: u64) {
+        self.pending_settings = None;
         self.record.salt.get_or_insert(random_bits);
         self.record.last_digest = self.compute_digest(badge);
         if self.record.acting_user == self.device.0 {
@@ -229,10 +233,12 @@ impl DeviceLock {
 
     pub fn record_sign_in_request(&mut self) {
         self.record.unresolved_count = self.record.unresolved_count.saturating_add(1);
+        self.pending_settings = Some(HolderSettings::default());
     }
 
     pub fn record_sign_out(&mut self) {
         self.record.record_sign_out();
+        self.pending_settings = None;
     }
 
     /// `is_signing_in` is whether a further sign-in is queued.
@@ -252,6 +258,9 @@ impl DeviceLock {
             RequestAction::ResumeHolding(_) => (self.record.accepted_digest.clone(), false),
             _ => return,
         };
+        if is_sign_in && !is_signing_in && !matches!(result, RequestResult::Accepted(_)) {
+            self.pending_settings = None;
+        }
         if let RequestResult::Accepted(version) = result {
             let is_continued = match action {
                 RequestAction::SignOut(()) => self.record.resumed_owner.is_some(),

@@ -120,6 +120,7 @@ impl Headset {
             self.alert_channels
                 .extend_view(&mut routes, |sender| self.emergencies.carries_voice(sender));
         }
+        self.lock.pending_settings.take_if(|_| wearer.is_some());
         let previous = self.routes.replace(routes.clone());
         let has_new_wearer =
             std::mem::replace(&mut self.wearer, wearer) != wearer || previous.is_none();
@@ -199,9 +200,12 @@ impl Headset {
         if previous.is_some_and(|previous| previous.user.id == view.user.id) {
             return;
         }
+        let settings = self.lock.pending_settings.unwrap_or_default();
         self.update_alert_sender();
         if change == HoldingChange::Replaced {
-            self.lone_worker.restore_device_interval(now);
+            if !settings.has_lone_worker_interval {
+                self.lone_worker.restore_device_interval(now);
+            }
             self.store.edit_record(|record| record.lone_worker = self.lone_worker.get_record());
         }
         // A diversion from before the restart belongs to the previous holder.
@@ -215,14 +219,14 @@ impl Headset {
         self.emergencies.discard_received_alerts();
         self.update_siren(now);
         let had_holder = previous.user.kind != UserKind::Device;
-        let keeps_talk_mode =
-            std::mem::take(&mut self.lock.keeps_talk_mode) || change == HoldingChange::Continued;
+        let resets_mode =
+            !settings.has_talk_mode && (had_holder || change == HoldingChange::Replaced);
         let talk_mode = self.config.talk_mode;
         let (transmitter, mut context) = self.borrow_transmitter();
         if had_holder {
             transmitter.close_emergency_microphone(now, &mut context);
         }
-        if had_holder || !keeps_talk_mode {
+        if resets_mode {
             transmitter.set_mode(now, talk_mode, &mut context);
         }
     }

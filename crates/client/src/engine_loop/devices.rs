@@ -25,6 +25,7 @@ impl Devices {
         options.check_files_differ()?;
         let input = options.get_input();
         let input_kind = match input {
+            Endpoint::None if options.input.is_none() => InputKind::Optional,
             Endpoint::None => InputKind::None,
             Endpoint::Device(_) => InputKind::Microphone,
             _ => InputKind::Stream,

@@ -48,6 +48,14 @@ impl LoneWorkerTimer {
         }
     }
 
+    pub fn set_device_interval(&mut self, now: LocalTime, interval_s: Option<u32>) {
+        if self.record.is_set_by_holder {
+            self.record.device_interval_s = interval_s;
+        } else {
+            self.set_interval(now, interval_s, false);
+        }
+    }
+
     pub fn restore_device_interval(&mut self, now: LocalTime) {
         if self.record.is_set_by_holder {
             self.set_interval(now, self.record.device_interval_s, false);

@@ -51,6 +51,9 @@ pub(crate) struct StateRecord {
     /// A relay has refused this headset as not enrolled, and none has admitted it since.
     #[prost(bool, tag = 31)]
     pub may_be_revoked: bool,
+    /// The sender of the emergency that the user answered last.
+    #[prost(uint32, optional, tag = 41)]
+    pub last_answered_sender: Option<u32>,
 }
 
 impl StateRecord {

@@ -68,3 +68,20 @@ fn a_reassigned_badge_locks_an_offline_device() {
     testbed.clients[device].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
     assert!(testbed.clients[device].engine.is_signed_out(), "known issue: the badge is accepted");
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn the_selection_follows_a_move_that_precedes_the_first_burst_after_a_rejoin() {
+    let mut testbed = Testbed::start(1);
+    let channels = ["workshop", "crew"];
+    testbed.apply_change([
+        Operation::add_channel("workshop"),
+        Operation::join_channel("user-0", "workshop", false),
+    ]);
+    testbed.apply_change(channels.map(|channel| Operation::leave_channel("user-0", channel)));
+    testbed.apply_change(channels.map(|channel| Operation::join_channel("user-0", channel, false)));
+    assert_eq!(testbed.clients[TALKER].engine.get_talk_channel(), Some(CREW));
+    testbed.apply_change([Operation::move_user("user-0", "crew", "crane")]);
+    let channel = testbed.clients[TALKER].engine.get_talk_channel();
+    assert!(channel == Some(CRANE), "known issue: the talk channel is {channel:?}");
+}

@@ -721,3 +721,48 @@ fn a_read_only_state_unlocks_nothing_after_a_lost_change_of_the_holder_or_badge(
         }
     }
 }
+
+fn get_interval(testbed: &Testbed) -> Option<u32> {
+    testbed.clients[UNIT].engine.get_status(testbed.now).lone_worker_interval_s
+}
+
+#[test]
+fn the_settings_that_follow_a_badge_belong_to_its_owner_only() {
+    for is_vacant in [false, true] {
+        let mut testbed = start_testbed();
+        testbed.clients[UNIT].engine.set_device_lone_worker_interval(testbed.now, Some(600));
+        if is_vacant {
+            testbed.clients[UNIT].engine.sign_out(testbed.now).unwrap();
+            testbed.advance_millis(1000);
+        }
+        let present_with_settings = |testbed: &mut Testbed, name| {
+            present_badge(testbed, name, 0);
+            testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, None);
+            testbed.set_talk_mode(UNIT, TalkMode::Off);
+            testbed.advance_millis(1000);
+        };
+        let get_settings = |testbed: &Testbed| {
+            (get_interval(testbed), testbed.clients[UNIT].engine.get_talk_mode())
+        };
+        present_with_settings(&mut testbed, "bo");
+        assert_eq!(get_settings(&testbed), (None, TalkMode::Off));
+        present_badge(&mut testbed, "anna", 1000);
+        assert_eq!(get_settings(&testbed), (Some(600), TalkMode::PushToTalk));
+        present_with_settings(&mut testbed, "nobody");
+        testbed.apply_change([SignIn { device: "unit".into(), user: "bo".into() }.into()]);
+        assert_eq!(get_settings(&testbed), (Some(600), TalkMode::PushToTalk));
+    }
+}
+
+#[test]
+fn a_holders_interval_outlasts_a_restart_that_sets_the_interval_of_the_device() {
+    let mut testbed = start_testbed();
+    testbed.clients[UNIT].engine.set_lone_worker_interval(testbed.now, Some(60));
+    testbed.advance_millis(100);
+    testbed.restart_client(UNIT);
+    testbed.clients[UNIT].engine.set_device_lone_worker_interval(testbed.now, Some(3600));
+    testbed.advance_millis(1500);
+    assert_eq!(get_interval(&testbed), Some(60));
+    present_badge(&mut testbed, "bo", 1000);
+    assert_eq!(get_interval(&testbed), Some(3600));
+}

@@ -22,6 +22,23 @@ By itself, resetting a tunnel's `Backoff` after a successful handshake did not h
 run. The likely reason is that more attempts raise Chromium's own delay. A return within 1 s, or after more than about ten failed handshakes in 5 minutes, needs a way to probe
 UDP without a WebTransport handshake.
 
+## Trace, and two more attempts
+
+A trace of each handshake explains the failing test. Chromium closes a silent session after 6.5 s, and abandons a handshake after 4 s. It held
+handshakes back for 6 s after 10 failures, 16 s after 12, and up to 73 s after 13. Each variant ran once, on a busy host, and had 13 failures:
+
+| Variant | Return after each outage |
+| --- | --- |
+| The present code | 5.2, 13.7 and 34.1 s |
+| No handshake while an old session is open, which serves as the probe | 5.2, 2.5 and 23.5 s |
+| Handshakes 8 s apart from the first failure, less 1.5 times Chromium's delay | 10.0, 15.5 and 23.4 s |
+
+Neither was kept. A return within 10 s needs a handshake about every 13 s, so 120 s of outage cost nine or more failures. Chromium's delay then nears the
+limit by itself, and doubles with each further one. No schedule of handshakes holds for much longer outages.
+
+A reload clears that delay: after an outage of 170 s with 13 failures, voice returned 1.2 s after it. The page does not reload itself, because that would discard
+an open dialog, and can lose the permission to sound an emergency.
+
 ## Tests
 
 In `crates/console/tests`:

@@ -117,6 +117,19 @@ impl DeltaLog {
         deltas.any(|delta| delta.decode_change().is_ok_and(|change| change.operations.is_empty()))
     }
 
+    /// Returns the newest deltas up to `head` that fit into `max_size` bytes, oldest first.
+    pub fn collect_newest(&self, head: Revision, max_size: usize) -> Vec<Delta> {
+        let mut size = 0;
+        let older = self.deltas.iter().rev().skip_while(|delta| delta.get_revision() > head);
+        let newest = older.take_while(|delta| {
+            size += delta.encoded_len();
+            size <= max_size
+        });
+        let mut deltas = Vec::from_iter(newest.cloned());
+        deltas.reverse();
+        deltas
+    }
+
     fn find_successor(&self, base: Option<Revision>) -> Option<usize> {
         self.deltas.binary_search_by_key(&base, |delta| Some(delta.get_base_revision())).ok()
     }

@@ -311,7 +311,7 @@ impl Replica {
         }
         // A failed write of alerts or rejections alone leaves the stored routes current.
         let is_failure_tolerated = self.written_revision != Some(released.revision);
-        let operations = self.store.poll_write(released)?;
+        let operations = self.store.poll_write(released, &self.log)?;
         Some(WriteBatch { operations, is_current, is_failure_tolerated })
     }
 

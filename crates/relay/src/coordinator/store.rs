@@ -1,11 +1,11 @@
-//! The relay's disk: one snapshot, the deltas after it, and the digests of rejected requests.
+//! The relay's disk: one snapshot, the deltas around it, and the digests of rejected requests.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use quayvox_protocol::access::WireRevision;
-use quayvox_protocol::distribution::RejectionDigests;
+use quayvox_protocol::distribution::{DeltaLog, RejectionDigests, Update};
 use quayvox_protocol::signing::{Keyring, RevisionSignature, VerifyRevisionError};
 use quayvox_protocol::storage::{DiskState, Entries, WriteError, WriteOperation};
 use quayvox_protocol::time::LocalTime;
@@ -22,6 +22,8 @@ const FORMAT_KEY: &[u8] = b"format";
 const REJECTIONS_KEY: &[u8] = b"rejections";
 /// Empty once a restore has brought the relay back.
 const REMOVAL_KEY: &[u8] = b"removal";
+/// An `Update` with the last `MIN_COMPACTION_SIZE` bytes of the deltas that led to the snapshot.
+const COMPACTED_DELTAS_KEY: &[u8] = b"compacted";
 /// Followed by the delta's big-endian version.
 const DELTA_KEY_PREFIX: &[u8] = b"delta/";
 const DELTA_KEY_END: &[u8] = b"delta0";
@@ -133,7 +135,12 @@ impl Store {
         let removal = entries.get(REMOVAL_KEY).filter(|bytes| !bytes.is_empty()).cloned();
         self.removed_at = removal.map(WireRevision::decode).transpose()?.map(Into::into);
         deltas.retain(|delta| delta.get_revision() <= routes.revision);
-        self.loaded_deltas = deltas;
+        let compacted =
+            entries.get(COMPACTED_DELTAS_KEY).and_then(|bytes| Update::decode(bytes.clone()).ok());
+        // Release 0.2.0 replaces the snapshot, but not this entry.
+        let compacted = compacted
+            .filter(|update| update.deltas.last().map(Delta::get_revision) == Some(base.revision));
+        self.loaded_deltas = [compacted.unwrap_or_default().deltas, deltas].concat();
         Ok(Some(routes))
     }
 
@@ -199,8 +206,8 @@ impl Store {
         self.retry_at.take_if(|retry_at| *retry_at <= now);
     }
 
-    /// Returns the batch that brings the disk to `head`.
-    pub fn poll_write(&mut self, head: &Routes) -> Option<Vec<WriteOperation>> {
+    /// Returns the batch that brings the disk to `head`. `log` has the deltas that led to it.
+    pub fn poll_write(&mut self, head: &Routes, log: &DeltaLog) -> Option<Vec<WriteOperation>> {
         if self.writing_revision.is_some()
             || self.has_failed()
             || !std::mem::take(&mut self.needs_write)
@@ -217,7 +224,12 @@ impl Store {
             let mut encoded = head.encode();
             encoded.extend(trailer);
             (self.snapshot_size, self.delta_size) = (encoded.len(), 0);
+            let deltas = log.collect_newest(head.revision, MIN_COMPACTION_SIZE);
             vec![
+                create_put(
+                    COMPACTED_DELTAS_KEY,
+                    Update { deltas, ..Update::default() }.encode_to_vec(),
+                ),
                 create_put(FORMAT_KEY, vec![FORMAT_VERSION]),
                 create_put(SNAPSHOT_KEY, encoded),
                 WriteOperation::DeleteRange(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec()),

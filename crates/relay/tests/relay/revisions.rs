@@ -166,6 +166,28 @@ fn an_unapplied_view_is_sent_again() {
 }
 
 #[test]
+fn restarted_relay_supplies_the_deltas_before_its_last_compaction() {
+    let mut cluster = Cluster::start(2, 1, &[("a", &[2])]);
+    let commit_large_change = |cluster: &mut Cluster, ports: &[u16]| {
+        let change = vec![Operation::mute_user("user0"); 4000].into_iter().collect();
+        let applied = cluster.snapshot.apply_change(&change).unwrap();
+        let update = sign_update(&applied.snapshot, vec![applied.delta]);
+        cluster.snapshot = applied.snapshot;
+        ports.iter().for_each(|port| cluster.push_update(*port, update.clone()));
+        cluster.run_for_ms(500);
+    };
+    commit_large_change(&mut cluster, &[1, 2]);
+    cluster.get_host(2).is_paused = true;
+    cluster.restart_relay(1);
+    // The two deltas exceed `MIN_COMPACTION_SIZE`.
+    commit_large_change(&mut cluster, &[1]);
+    cluster.restart_relay(1);
+    cluster.get_host(2).is_paused = false;
+    cluster.run_for_ms(5000);
+    assert_eq!(list_applied_versions(&mut cluster, 2).last(), Some(&(3, RevisionSource::Delta)));
+}
+
+#[test]
 fn restarted_relay_supplies_its_stored_deltas() {
     let mut cluster = Cluster::start(2, 1, &[("a", &[2])]);
     cluster.get_host(2).is_paused = true;

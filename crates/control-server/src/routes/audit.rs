@@ -53,8 +53,17 @@ async fn search_administration_log(
     let limit = get_limit(&query)?;
     let state = caller.read_state_allowing_stale(query.stale).await?;
     let has_text = build_text_filter(query.search.as_deref());
+    // A record with no time precedes the next one that has a time, and follows its `time_ms`.
+    let mut next_time = None;
     let records = state.administration_log.iter().rev().filter(|record| {
-        is_in_period(&query, record.time_ms)
+        let time = to_timestamp(record.time_ms);
+        if !record.is_time_unknown {
+            next_time = Some(time);
+        }
+        let is_undated_match = record.is_time_unknown
+            && next_time.is_none_or(|next_time| query.since <= Some(next_time))
+            && query.until.is_none_or(|until| time <= until);
+        (is_in_period(&query, record.time_ms) || is_undated_match)
             && (has_text(&record.actor) || has_text(&record.summary))
     });
     let records = records.map(|record| AdministrationRecord {

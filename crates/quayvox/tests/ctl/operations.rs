@@ -201,6 +201,8 @@ fn changes_that_relays_return_after_a_rollback_have_unknown_times() {
     cluster.run_line(&format!("audit --since {since} --output audit.csv"));
     let csv = std::fs::read_to_string(cluster.get_path("audit.csv")).unwrap();
     assert!(csv.contains("\nunknown,1,3,recovery,mute Anna\n"), "{csv}");
+    let records = cluster.run_line(&format!("audit --administration --since {since}"));
+    assert!(records.to_string().contains("adopt version 3"), "{records}");
     let explanation = cluster.run_line(&format!("explain Anna Anna --at {since}"));
     assert!(explanation["reasons"].to_string().contains("another version may have held"));
 }

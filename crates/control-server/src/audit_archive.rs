@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use quayvox_control::{
-    AuditLog, AuditSegment, Command, MAX_AUDIT_SIZE, Request, ScheduledRun, State,
+    AuditLog, AuditRecord, AuditSegment, Command, MAX_AUDIT_SIZE, Request, ScheduledRun, State,
 };
 use quayvox_node::files::{get_parent_directory, write_private_file};
 use quayvox_routing::Revision;
@@ -197,14 +197,42 @@ impl Archive {
     }
 }
 
+/// Archives the records of a backup's `full` log that a restore omits, because it keeps only `kept`.
+pub fn archive_omitted_records(
+    data_directory: &Path,
+    full: &AuditLog,
+    kept: &AuditLog,
+) -> anyhow::Result<()> {
+    let directory = data_directory.join(DIRECTORY_NAME);
+    let omitted_count = full.get_segments().len() - kept.get_segments().len();
+    for segment in full.get_segments().iter().take(omitted_count) {
+        write_segment(&directory, segment)?;
+    }
+    let Some(last) = full.last().filter(|_| kept.last().is_none()) else { return Ok(()) };
+    let digest = u32::from_be_bytes(last.hash.first_chunk().copied().unwrap_or_default());
+    write_records(&directory, last.get_revision(), digest, || {
+        full.iter_selected(|_| false).collect()
+    })
+}
+
 fn write_segment(directory: &Path, segment: &AuditSegment) -> anyhow::Result<()> {
-    let Revision { lineage, version } = segment.get_last_revision();
-    let name = format!("{:010}-{:012}-{:08x}.csv.gz", lineage.0, version.0, segment.digest as u32);
+    let digest = segment.digest as u32;
+    write_records(directory, segment.get_last_revision(), digest, || segment.decode_records())
+}
+
+fn write_records(
+    directory: &Path,
+    last_revision: Revision,
+    digest: u32,
+    load_records: impl FnOnce() -> Vec<Arc<AuditRecord>>,
+) -> anyhow::Result<()> {
+    let Revision { lineage, version } = last_revision;
+    let name = format!("{:010}-{:012}-{digest:08x}.csv.gz", lineage.0, version.0);
     let path = directory.join(name);
     if path.try_exists()? {
         return Ok(());
     }
-    let records = segment.decode_records();
+    let records = load_records();
     let csv = write_csv(
         records.iter().filter_map(|record| describe_record(record, usize::MAX, |_| true)),
         &[],
@@ -231,6 +259,25 @@ mod tests {
             state
                 .apply_request(&quayvox_control::Request::new(index.to_string(), &change))
                 .unwrap();
+        }
+    }
+
+    #[test]
+    fn records_that_a_restore_omits_are_archived() {
+        let mut state = State::default();
+        add_users(&mut state, 0..5000);
+        let mut trimmed = state.clone();
+        trimmed.trim_audit(state.audit.get_size() / 2);
+        for kept in [trimmed.audit, AuditLog::default()] {
+            let directory = tempfile::tempdir().unwrap();
+            archive_omitted_records(directory.path(), &state.audit, &kept).unwrap();
+            let entries = directory.path().join(DIRECTORY_NAME).read_dir().unwrap();
+            let row_counts = entries.map(|entry| {
+                let file = std::fs::File::open(entry.unwrap().path()).unwrap();
+                let csv = std::io::read_to_string(flate2::read::GzDecoder::new(file)).unwrap();
+                csv.lines().count() - 1
+            });
+            assert_eq!(row_counts.sum::<usize>() + kept.iter().count(), 5000);
         }
     }
 

@@ -35,6 +35,7 @@ fn an_emergency_stays_on_record_after_100_000_later_ones() {
     let log = AlertLog::from_iter(&records);
     let is_listed = |index: usize| log.get_record(records[index].alert.id).is_some();
     assert!(is_listed(1));
+    assert_eq!(log.get_retention_start_ms(), Some(1).filter(|_| !is_listed(0)));
     assert!(is_listed(0), "known issue: the oldest emergency is no longer listed");
 }
 

@@ -18,6 +18,7 @@ use super::compute_expiry;
 use super::prelude::*;
 use crate::Server;
 use crate::analysis::safety::SafetyRisks;
+use crate::audit_archive::archive_omitted_records;
 use crate::handle::Input;
 use crate::http::{Body, Peer, authenticate_token, get_bearer_token};
 
@@ -51,8 +52,8 @@ async fn restore_backup(
     Query(RestoreQuery { key, revive_removed_users, confirmed }): Query<RestoreQuery>,
     request: axum::extract::Request,
 ) -> JsonResult<Acknowledgement> {
-    let Body(backup) = Body::read_with_limit(request, MAX_BACKUP_SIZE).await?;
-    let backup = block_in_place(|| crate::backup::fit_into_request(backup))
+    let Body(full_backup) = Body::read_with_limit(request, MAX_BACKUP_SIZE).await?;
+    let backup = block_in_place(|| crate::backup::fit_into_request(full_backup.clone()))
         .map_err(|error| HttpError::invalid(format!("{error:#}")))?;
     let state = caller.read_state().await?;
     if !confirmed && !state.has_key(&caller.actor, &key) {
@@ -63,11 +64,20 @@ async fn restore_backup(
     }
     let min_lineage = caller.server.control.get_time().as_second().try_into().unwrap_or_default();
     let command = Command::Restore(Restore {
-        backup,
+        backup: backup.clone(),
         min_lineage,
         restores_removed_users: revive_removed_users,
     });
     let Revision { lineage, version } = caller.submit_command(&key, command).await?;
+    let archive_records = || {
+        let [full, kept] = [&full_backup, &backup].map(|bytes| control::State::decode(bytes));
+        archive_omitted_records(&caller.server.data_directory, &full?.audit, &kept?.audit)
+    };
+    if backup != full_backup
+        && let Err(error) = block_in_place(archive_records)
+    {
+        tracing::error!("cannot archive the audit records that the restore omits: {error:#}");
+    }
     Ok(Json(Acknowledgement { version, lineage, key }))
 }
 

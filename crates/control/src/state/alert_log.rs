@@ -127,6 +127,13 @@ impl AlertLog {
         closed_ids.chain(&self.open_ids).map(|id| &*self.records[id])
     }
 
+    /// If the log is full, returns the time before which it may have dropped acknowledged alerts.
+    pub fn get_retention_start_ms(&self) -> Option<i64> {
+        let oldest =
+            self.closed_ids.get_min().filter(|_| self.closed_ids.len() >= MAX_CLOSED_COUNT);
+        oldest.map(|(time_ms, _)| *time_ms)
+    }
+
     pub fn iter_open_records(&self) -> impl Iterator<Item = &AlertRecord> {
         self.open_ids.iter().map(|id| &*self.records[id])
     }

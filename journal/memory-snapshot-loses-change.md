@@ -17,8 +17,7 @@ of a wall clock for one, because a corrected clock would then stop a group that 
 **Cost and limits.** A relay that falsely claims a newer revision delays requests by 1 s, once in a term, and several by 30 s. At first
 several also got 1 s, so a request overtook a slow transfer. The change is still lost if the
 leader takes a request before any holder reports to it. Until then the running nodes have the state and the messages of a run with no
-such change, in which they must serve. A relay that reports later [ends the fork](relay-keeps-fork.md), unless
-the lost changes include a restore; it is then `node_stalled` until the next restore.
+such change, in which they must serve. A relay that reports later [ends the fork](relay-keeps-fork.md).
 
 **Tests.** `a_distributed_change_survives_the_resumption_of_nodes_from_memory_snapshots` and the four tests after it in
 `crates/control/src/tests/rollback.rs`; `history/memory-snapshot-loses-change`. They restore the runtime record with the disk; no

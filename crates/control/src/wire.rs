@@ -290,6 +290,9 @@ pub(crate) enum LogCommand {
     /// From rules version 3.
     #[prost(message, tag = 17)]
     RecordCommitTime(CommitTime),
+    /// Like `StartLineageWithNewCallIds`, but no operator asked for it. From rules version 3.
+    #[prost(uint32, tag = 18)]
+    EndFork(u32),
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -303,7 +306,7 @@ pub(crate) struct CommitTime {
 
 #[derive(Message)]
 struct LogPayload {
-    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15, 16, 17")]
+    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15, 16, 17, 18")]
     command: Option<LogCommand>,
 }
 

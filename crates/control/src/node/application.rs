@@ -78,6 +78,7 @@ fn apply_batch(
             Ok(Some(LogCommand::StartLineageWithNewCallIds(min_lineage))) => {
                 state.start_lineage(min_lineage, true)
             }
+            Ok(Some(LogCommand::EndFork(min_lineage))) => state.end_fork(min_lineage),
             Ok(command) => batch.node_command = command,
             Err(error) => stop_replica(error.into()),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayvox_protocol::distribution::{RelayReport, Update};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChainHash, NodeId, Revision, Snapshot};
+use quayvox_routing::{ChainHash, Lineage, NodeId, Revision, Role, Snapshot};
 
 use super::consensus::Consensus;
 use super::revocation_fetcher::RevocationFetcher;
@@ -34,6 +34,8 @@ pub(super) struct DivergenceDetector {
     /// Relays that are ahead, with routes that do not extend the log.
     conflicting_relays: BTreeSet<NodeId>,
     forked_relays: BTreeSet<NodeId>,
+    /// The lineage of the last fork that included a restore or a forced recovery.
+    forked_lineage: Option<Lineage>,
 }
 
 impl DivergenceDetector {
@@ -72,7 +74,7 @@ impl DivergenceDetector {
             }
         } else if self.barrier.is_some() || store.is_unverified() {
         } else if let Some(relay) = self.find_forked_relay(now, &store.state, relays) {
-            consensus.propose_commands(build_fork_commands(store, relay));
+            consensus.propose_commands(build_fork_commands(store, relay, own.revision.lineage));
         } else if iter_newer_relays(now, store, relays).next().is_some() {
             fetcher.fetch_routes(now, consensus.get_node(), store, relays);
             let newer = fetcher.get_state(&store.state).map(|state| &state.snapshot);
@@ -83,7 +85,17 @@ impl DivergenceDetector {
                 let reports = relays.iter_reports(now);
                 let holders =
                     reports.filter(|(_, report)| report.revision == Some(newer.revision.into()));
-                self.conflicting_relays.extend(holders.map(|(relay, _)| relay));
+                let holders = Vec::from_iter(holders.map(|(relay, _)| relay));
+                let lineage = newer.revision.lineage;
+                if lineage == own.revision.lineage {
+                    self.conflicting_relays.extend(holders);
+                } else if let Some(relay) = holders.first()
+                    && store.state.rules_version >= 3
+                    && has_same_control_nodes(newer, own)
+                    && self.forked_lineage.replace(lineage) != Some(lineage)
+                {
+                    consensus.propose_commands(build_fork_commands(store, *relay, lineage));
+                }
             }
         }
     }
@@ -143,14 +155,22 @@ fn may_descend_from(newer: &Snapshot, own: &Snapshot) -> bool {
         && crate::state::has_reached_revision(newer, own.revision)
 }
 
-/// Headsets replace their views of a forked version only in a new lineage.
-fn build_fork_commands(store: &Store, relay: NodeId) -> Vec<LogCommand> {
+/// Routes that list other control nodes may come from a rebuilt group, which is still running.
+fn has_same_control_nodes(newer: &Snapshot, own: &Snapshot) -> bool {
+    let [newer_nodes, own_nodes] = [newer, own].map(|routes| {
+        let nodes = routes.topology.iter_nodes(Role::Control);
+        nodes.map(|node| node.id)
+    });
+    newer_nodes.eq(own_nodes)
+}
+
+/// Headsets replace their views of a forked version only in a lineage after the fork's `lineage`.
+fn build_fork_commands(store: &Store, relay: NodeId, lineage: Lineage) -> Vec<LogCommand> {
     let routes = &store.state.snapshot;
     let name = routes.topology.nodes.get(&relay).map_or("a relay", |node| &node.name);
-    let lineage = routes.revision.lineage;
     let loss =
         format!("the changes in a second history of lineage {lineage}, which {name} has seen");
     tracing::error!("lost {loss}; starting a new lineage");
     let record = build_entry(store, "fork", Command::LogAdministration(summarize_loss(&loss)));
-    vec![LogCommand::StartLineageWithNewCallIds(0), record]
+    vec![LogCommand::EndFork(lineage.0.saturating_add(1)), record]
 }

@@ -20,6 +20,10 @@ impl AdministrationRecord {
 }
 
 impl State {
+    pub(crate) fn end_fork(&mut self, min_lineage: u32) {
+        self.continue_in_lineage(min_lineage, true, "a relay reported a second history");
+    }
+
     /// Describes what the routes that this state adopted after `base` refer to, and do not hold.
     pub(crate) fn describe_losses(&self, base: &Self) -> Option<String> {
         let (routes, base) = (&self.snapshot, &base.snapshot);

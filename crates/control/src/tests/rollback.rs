@@ -329,6 +329,20 @@ fn reboot_waits_for_an_added_relay_only_once_it_may_have_enrolled() {
 }
 
 #[test]
+#[should_panic(expected = "known issue:")]
+fn reboot_does_not_wait_for_an_unenrolled_relay_of_the_previous_release_with_no_token() {
+    let mut cluster = start_with_relays(1);
+    let change = quayvox_routing::Change::from(build_add_node(4, Role::Relay));
+    let request = Request { rules_version: 2, ..Request::new("add", &change) };
+    assert!(matches!(cluster.execute_request(1, request), Outcome::Acknowledged(_)));
+    cluster.update_mock_relay(2, 1);
+    cluster.reboot_node(1);
+    cluster.advance_ms(10_000);
+    let awaited_nodes = cluster.get_node(1).get_status().awaited_nodes;
+    assert!(awaited_nodes.is_empty(), "known issue: awaited_nodes is {awaited_nodes:?}");
+}
+
+#[test]
 fn rollback_reports_a_lost_token_once_and_a_reboot_reports_nothing() {
     let count_losses = |cluster: &mut Cluster| {
         cluster.wait_until_converged();
@@ -424,6 +438,8 @@ fn relay_that_holds_a_fork_gets_a_new_lineage_to_follow() {
     cluster.advance_ms(60_000);
     let lineage = cluster.get_node(1).get_status().revision.lineage;
     assert_eq!(lineage.0, 2);
+    let log = cluster.get_node(1).get_state().administration_log.clone();
+    assert!(log.iter().all(|record| !record.summary.contains("forced recovery")));
     assert_eq!(cluster.get_node(1).get_state().iter_recent_losses(0).count(), 1);
 }
 
@@ -545,4 +561,25 @@ fn relays_that_are_ahead_in_a_fork_get_a_new_lineage_at_once() {
     assert_eq!(cluster.get_node(1).get_state().iter_recent_losses(0).count(), 1);
     cluster.add_user(1, "carl");
     assert!(cluster.has_user(1, "bo"));
+}
+
+#[test]
+fn fork_that_has_a_restore_ends_in_a_later_lineage_unless_its_control_nodes_differ() {
+    for (has_other_voter, expected_lineage) in [(false, 1001), (true, 1)] {
+        let [mut cluster, mut fork] = [1, 1].map(start_with_relays);
+        let backup = fork.get_node(1).get_state().encode().into();
+        let restore = crate::Restore { backup, min_lineage: 1000, ..Default::default() };
+        commit_command(&mut fork, "restore", Command::Restore(restore));
+        if has_other_voter {
+            add_voter(&mut fork, 4);
+        }
+        fork.update_mock_relay(2, 1);
+        add_distributed_user(&mut cluster, "bo");
+        cluster.mock_relays.get_mut(&2).unwrap().routes = fork.mock_relays[&2].routes.clone();
+        cluster.advance_ms(5000);
+        let state = cluster.get_node(1).get_state();
+        assert_eq!(state.snapshot.revision.lineage.0, expected_lineage);
+        assert_eq!(state.iter_recent_losses(0).count(), usize::from(!has_other_voter));
+        assert!(cluster.has_user(1, "bo"));
+    }
 }

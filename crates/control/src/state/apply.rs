@@ -95,8 +95,10 @@ impl State {
         let Revision { lineage, version } = self.snapshot.revision;
         let (next_version, previous_principals) = (version.0 + 1, self.principals.clone());
         let Self { snapshot, principals, sessions, enrolments, schedules, .. } = self;
-        schedules.extend_reports(&request.superseded_reports);
-        let mut is_revocation = false;
+        if request.has_version_3_rules() {
+            schedules.extend_reports(&request.superseded_reports);
+        }
+        let (mut is_revocation, mut cancelled) = (false, None);
         let mut summary = match command {
             Command::Change(command) => return self.execute_change(request, command),
             Command::RedeemEnrolmentToken(redemption) => {
@@ -192,7 +194,8 @@ impl State {
             }
             Command::Schedule(schedule) => schedules.add_schedule(request, schedule)?,
             Command::CancelScheduled(id) => {
-                is_revocation = schedules.find_pending(id).is_some();
+                cancelled = schedules.find_pending(id).cloned();
+                is_revocation = cancelled.is_some();
                 schedules.cancel_schedule(request, id)?
             }
             Command::DismissScheduled(id) => schedules.dismiss_schedule(request, id)?,
@@ -213,6 +216,9 @@ impl State {
         self.administration_log.append_record(request, summary);
         if is_revocation {
             self.publish_revocation(request);
+        }
+        if let Some(schedule) = cancelled.filter(|_| request.has_version_3_rules()) {
+            self.record_cancellation(&schedule, request.time_ms);
         }
         Ok(())
     }

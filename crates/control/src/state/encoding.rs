@@ -12,6 +12,7 @@ use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
 use super::administration_log::DroppedRecords;
 use super::badges::StoredBadges;
+use super::cancellations::Cancellations;
 use super::displaced_headsets::DisplacedHeadsets;
 use super::keys::{KeyColumns, KeyResult};
 use crate::*;
@@ -95,6 +96,8 @@ struct StateRecord {
     displaced_headsets: Option<Bytes>,
     #[prost(btree_map = "int64, bytes", tag = 110)]
     displaced_logs: BTreeMap<i64, Bytes>,
+    #[prost(message, optional, tag = 120)]
+    cancellations: Option<Cancellations>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -169,6 +172,8 @@ impl State {
                 .as_ref()
                 .map(|displaced| displaced.0.encode().into()),
             displaced_logs: self.displaced_logs.clone().into_iter().collect(),
+            cancellations: Some(Cancellations::clone(&self.cancellations))
+                .filter(|cancellations| *cancellations != Cancellations::default()),
             rules_version: self.rules_version,
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
@@ -233,6 +238,7 @@ impl State {
             displaced_schedules: record.displaced_schedules.into_iter().collect(),
             displaced_headsets: displaced.map(|routes| Arc::new(DisplacedHeadsets(routes))),
             displaced_logs: record.displaced_logs.into_iter().collect(),
+            cancellations: Arc::new(record.cancellations.unwrap_or_default()),
             rules_version: record.rules_version,
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),

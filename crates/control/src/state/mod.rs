@@ -8,6 +8,7 @@ mod audit_gaps;
 mod audit_log;
 mod audit_segment;
 mod badges;
+mod cancellations;
 mod certificates;
 mod changes;
 mod digests;
@@ -83,6 +84,7 @@ pub struct State {
     pub schedules: Schedules,
     /// The due time, by id, of each pending schedule that a restore removed and nobody cancelled.
     displaced_schedules: OrdMap<String, i64>,
+    cancellations: Arc<cancellations::Cancellations>,
     displaced_headsets: Option<Arc<displaced_headsets::DisplacedHeadsets>>,
     /// Encoded states, by the time of the restore that replaced their audit log. Backups omit them.
     displaced_logs: OrdMap<i64, bytes::Bytes>,

@@ -336,6 +336,8 @@ pub(super) fn adopt_revocations(state: &mut State, base: &Snapshot) {
         is_valid(record) || list.edited_rights.contains_key(&digest_account_name(&record.name))
     });
     retain_records(&mut principals.tokens, |record| is_valid(record));
+    let cancelled = schedules.records.values().filter(|record| !is_valid(&***record));
+    let cancelled = Vec::from_iter(cancelled.cloned());
     retain_records(&mut schedules.records, |record| is_valid(record));
     retain_records(&mut enrolments.tokens, |record| is_valid(record));
     for name in adopt_rights(principals, &list.edited_rights) {
@@ -345,4 +347,8 @@ pub(super) fn adopt_revocations(state: &mut State, base: &Snapshot) {
     }
     // A lost version may have restored one of these, and another may have cancelled it.
     state.displaced_schedules.clear();
+    if state.rules_version >= 3 {
+        cancelled.iter().for_each(|schedule| state.record_cancellation(schedule, 0));
+        state.mark_cancellations_incomplete();
+    }
 }

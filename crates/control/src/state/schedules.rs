@@ -34,6 +34,10 @@ impl ScheduledChange {
     }
 }
 
+pub(super) fn summarize_cancellation(schedule: &ScheduledChange) -> String {
+    format!("cancel scheduled change {:?}", schedule.description)
+}
+
 /// Each method that takes a request returns a summary for the administration log.
 impl Schedules {
     /// Includes suspended changes.
@@ -110,7 +114,7 @@ impl Schedules {
             Some(_) => self.dismiss_schedule(request, id),
             None => {
                 self.records.remove(id);
-                Ok(format!("cancel scheduled change {:?}", schedule.description))
+                Ok(summarize_cancellation(&schedule))
             }
         }
     }

@@ -9,11 +9,11 @@
 **Fix.** Relays report their clocks. They decide such a tie if at least two hosts without a control node report, and all agree with
 one of the two clocks.
 
-**Regression.** An independent test gave one site's hosts a fast time source. Its two relays reported first, and a schedule ran
-20 minutes early. The agreeing hosts must now be a majority of the enrolled relays, span two sites if the relays do, and include
-the site of each of the two control nodes (`evidence/first-relays-decide-clock-tie`).
+**Regression.** [The first two relays decided the tie](first-relays-decide-clock-tie.md), even if they shared a wrong time source.
 
 **Cost and limits.** Hosts are told apart by address, so guests of one hypervisor count as several clocks. Relays therefore confirm no time for
 the deletion of recordings. Without such relays the earlier clock still wins: one slow and one fast clock give the same samples.
+No rule on those samples is right in both cases. Refusing to decide would be late too, and the later clock would run a shift change early.
 
-**Tests.** `relays_decide_a_tie_only_if_several_report_and_all_agree`, and `evidence/slow-clock-delays-schedule`.
+**Tests.** `relays_decide_a_tie_only_if_several_report_and_all_agree`, and `evidence/slow-clock-delays-schedule`. The open
+case is the expected failure `one_slow_clock_of_two_has_no_effect_without_relays`.

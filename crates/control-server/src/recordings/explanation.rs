@@ -9,6 +9,7 @@ use quayvox_routing::{Role, Snapshot, User, UserId};
 use tokio::task::block_in_place;
 
 use super::narrator::{Narrator, collect_incomplete_sites, get_route};
+use super::route_history::has_lost_changes;
 use super::route_window::{RouteWindow, WINDOW_S, collect_used_revisions};
 use super::{Answers, RecorderClient};
 use crate::analysis::audit_format::describe_record;
@@ -30,6 +31,7 @@ pub struct PairEvidence {
     /// Sentences about relays whose routes differed from the audit log's.
     delays: Vec<String>,
     has_recorder: bool,
+    has_lost_changes: bool,
 }
 
 impl PairEvidence {
@@ -83,6 +85,11 @@ impl PairEvidence {
             users: ids.map(|id| User::clone(&logged.users[&id])),
             time_ms,
             window,
+            has_lost_changes: has_lost_changes(
+                state,
+                &answers.evidence.coverage,
+                &(time_ms..time_ms + 1),
+            ),
             answers,
             delays: delays.collect(),
             has_recorder: topology.iter_nodes(Role::Recorder).next().is_some(),
@@ -110,6 +117,9 @@ impl PairEvidence {
             sentences
         };
         sentences.extend(self.delays.iter().cloned().chain(self.describe_changes(&narrator)));
+        sentences.extend(self.has_lost_changes.then(|| {
+            "The audit log does not date changes that the relays had applied, so another version held then.".into()
+        }));
         sentences.extend(self.answers.warnings.iter().cloned());
         sentences.dedup();
         sentences
@@ -145,6 +155,7 @@ impl PairEvidence {
         let channel = channel.map_or("an emergency", |channel| &channel.name);
         // The audit log does not date the routes of a relay that lagged.
         let may_be_heard = id.is_alert()
+            || self.has_lost_changes
             || burst.count_played(listener.id.0).is_some()
             || self.window.hears_channel(id, &burst.get_interval())
             || !self.delays.is_empty() && self.window.heard_channels.contains(&id);

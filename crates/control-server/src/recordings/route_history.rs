@@ -19,6 +19,8 @@ use crate::state::NodeState;
 
 /// A relay that is in contact states a revision within this time after its request.
 pub const MAX_APPLY_DELAY_MS: i64 = 500;
+/// A relay's records are dated at most this far before the cluster's time.
+const MAX_CLOCK_ERROR_MS: i64 = 2000;
 
 /// A change or a restore.
 pub struct Transition {
@@ -75,6 +77,21 @@ pub fn find_dated_revision(state: &NodeState, time_ms: i64) -> Option<Revision> 
 pub fn has_undated_end(state: &NodeState, revision: Revision) -> bool {
     let next = iter_transitions(state, revision).next();
     next.map_or(state.snapshot.revision != revision, |next| !next.follows_revision(revision))
+}
+
+/// Returns whether a relay used, in `interval`, a revision that the audit log lacks or dates later. A
+/// rebuild from a backup loses changes, and leaves no other trace of them.
+pub fn has_lost_changes(state: &NodeState, coverage: &[Coverage], interval: &Interval) -> bool {
+    let find_last_used = |coverage| {
+        let used = iter_applied_revisions(coverage).filter(|(_, applied)| {
+            applied.start + MAX_APPLY_DELAY_MS < interval.end && interval.start < applied.end
+        });
+        used.last().map(|(revision, applied)| (Revision::from(revision), applied.end))
+    };
+    coverage.iter().filter_map(find_last_used).any(|(revision, end_ms)| {
+        find_dated_revision(state, end_ms.min(interval.end) + MAX_CLOCK_ERROR_MS)
+            .is_some_and(|logged| logged < revision)
+    })
 }
 
 /// Maps the lineage of each restore or forced recovery to the oldest one whose ids it keeps.
@@ -267,6 +284,8 @@ impl RouteHistory {
     /// Finds the intervals in which a relay recorded or patched the channel otherwise than `epochs` say.
     pub fn update_relay_epochs(&mut self, state: &NodeState, coverage: &[Coverage]) {
         self.relay_epochs.clear();
+        let interval = self.epochs[0].interval.start..self.find_epoch(i64::MAX).interval.end;
+        self.is_incomplete |= has_lost_changes(state, coverage, &interval);
         let Some(last) = self.iter_channels().last().cloned() else { return };
         let get_settings = |snapshot: &Snapshot, id| {
             let channel = snapshot.channels.get(&id)?;

@@ -1,0 +1,56 @@
+"""After a backup, recording is turned on for Crane, Bo joins it, and hears Anna. The control nodes
+and the relays then lose their disks, and are rebuilt as the manual says. The recorders are intact.
+The export must have the speech, or at least not claim that Crane was not recorded, and `explain`
+must not claim without a warning that Anna was not routed to Bo.
+
+--control keeps the relays' disks."""
+
+import shutil
+import subprocess
+import time
+
+from recording_cluster import CONTROLS, RELAYS, find_tone_intervals, format_time, run_scenario
+
+
+def run_case(cluster, is_control):
+    cluster.run_ctl("channel", "add", "Crane")
+    cluster.add_user("Anna", "Crane")
+    cluster.add_user("Bo", "Spare")
+    cluster.run_ctl("backup", "--output", "port.backup")
+    cluster.run_ctl("channel", "update", "Crane", "--recorded", "true")
+    cluster.run_ctl("join", "Bo", "Crane")
+    anna, _ = cluster.start_headset("Anna", 500), cluster.start_headset("Bo", 700)
+    time.sleep(1)
+    pressed_s = anna.talk(1)
+    time.sleep(5)
+    interval = (pressed_s - 0.5, pressed_s + 2)
+    assert find_tone_intervals(cluster.export_recording("Crane", *interval)[1], 500)
+
+    for name in CONTROLS + RELAYS:
+        cluster.stop_node(name)
+        if name in CONTROLS or not is_control:
+            shutil.rmtree(cluster.get_data_directory(name))
+            shutil.rmtree(cluster.directory / "run" / name, ignore_errors=True)
+    for name in CONTROLS:
+        command = ["control", "--config", f"port/{name}/node.toml", "--restore-disk", "port.backup"]
+        subprocess.run([cluster.binary, *command], cwd=cluster.directory, check=True)
+    for name in CONTROLS + RELAYS:
+        cluster.start_node(name)
+    cluster.wait_for_changes("Probe")
+    cluster.run_ctl("restore", "port.backup", "--confirm")
+    time.sleep(3)
+
+    print(cluster.verify_store("recorder-1").stdout)
+    selection = ["Crane", "--from", format_time(interval[0]), "--until", format_time(interval[1])]
+    export = cluster.print_ctl("recording", "export", *selection, "--output", "after.wav")
+    timeline = cluster.print_timeline("Crane", *interval)
+    explanation = cluster.print_ctl("explain", "Anna", "Bo", "--at", format_time(pressed_s + 0.5))
+    failures = []
+    if export.returncode or not find_tone_intervals(cluster.directory / "after.wav", 500):
+        failures.append(f"the stored speech is not exported; warnings: {timeline['warnings']}")
+    if "is not routed" in explanation.stdout and "another version" not in explanation.stdout:
+        failures.append("explain denies the route, with no warning")
+    return "; ".join(failures)
+
+
+run_scenario(run_case)

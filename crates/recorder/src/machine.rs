@@ -12,12 +12,12 @@ use quayvox_protocol::recording::{
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
-use quayvox_routing::{Node, NodeId, Topology};
+use quayvox_routing::{Node, NodeId, Role, Topology};
 
 use crate::cluster_time::ClusterTime;
 use crate::intake::Intake;
 use crate::partner::{PartnerLink, iter_partners, iter_sending_relays};
-use crate::store::{BackfillProgress, Gap, ReceivedPage, RecordSources};
+use crate::store::{BackfillProgress, Gap, ReceivedPage, RecordSources, SourceKind};
 
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A write that takes longer counts as failed.
@@ -229,12 +229,27 @@ impl Recorder {
         }
     }
 
-    /// Returns each partner that has records left to copy, with the end of its next page.
+    fn classify_source(&self, source: NodeId) -> SourceKind {
+        let get_site = |id| self.topology.nodes.get(&id).map(|node| node.site);
+        if get_site(source) == get_site(self.node) {
+            SourceKind::SameSite
+        } else if iter_partners(self.node, &self.topology).any(|partner| partner.id == source) {
+            SourceKind::RemotePartner
+        } else {
+            SourceKind::Other
+        }
+    }
+
+    /// Returns each recorder that has records left to copy, with the end of its next page.
     fn collect_backfill_sources<'a>(&self, topology: &'a Topology) -> Vec<(&'a Node, i64)> {
         let get_source = |partner: &'a Node| {
             Some((partner, self.store_health.backfill.get_position(partner.id)?))
         };
-        iter_partners(self.node, topology).filter_map(get_source).collect()
+        if !self.store_health.backfill.has_remote_history() {
+            return iter_partners(self.node, topology).filter_map(get_source).collect();
+        }
+        let others = topology.iter_nodes(Role::Recorder).filter(|other| other.id != self.node);
+        others.filter_map(get_source).collect()
     }
 
     /// Returns whether each relay has delivered its backlog up to `until_ms`, or counts as down.
@@ -259,8 +274,14 @@ impl Recorder {
             (gap.map(|gap| ToRecorder::GapRequest(gap.to_request())))
                 .or(position.map(ToRecorder::BackfillRequest))
         };
+        // Other recorders are asked only once no partner has shown the relays' earlier batches.
+        let mut others = self.collect_backfill_sources(&self.topology);
+        if others.iter().any(|(node, _)| self.classify_source(node.id) != SourceKind::Other) {
+            others.clear();
+        }
         if (health.backfill != BackfillProgress::Complete || !health.gaps.is_empty())
             && let partners = iter_partners(self.node, &self.topology)
+                .chain(others.into_iter().map(|(node, _)| node))
             && let sources =
                 Vec::from_iter(partners.filter_map(|node| Some((node, find_request(node)?))))
             && let Some((partner, request)) =
@@ -325,7 +346,9 @@ impl Recorder {
                         .collect_backfill_sources(&self.topology)
                         .iter()
                         .all(|(partner, _)| partner.id == source);
-                    self.backfill_page = Some(ReceivedPage { page, source, is_last_source });
+                    let source_kind = self.classify_source(source);
+                    self.backfill_page =
+                        Some(ReceivedPage { page, source, is_last_source, source_kind });
                     self.start_write(now);
                 }
             }

@@ -7,7 +7,7 @@ use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_protocol::recording::*;
 use quayvox_protocol::transport::Identity;
 use quayvox_recorder::store::{
-    ReceivedPage, RecordSources, SegmentKeys, Store, collect_late_minutes,
+    ReceivedPage, RecordSources, SegmentKeys, SourceKind, Store, collect_late_minutes,
 };
 use quayvox_routing::{NodeId, SiteId};
 
@@ -257,6 +257,19 @@ fn the_deletion_of_the_newest_file_is_reported_after_a_restart() {
     assert_eq!(query_frames(&store), (vec![0, 120_000], true));
 }
 
+#[test]
+#[should_panic(expected = "known issue:")]
+fn the_deletion_of_the_newest_file_and_last_block_is_reported() {
+    let (directory, _, credentials, mut store) = create_store();
+    write_frame(&mut store, START_MS, START_MS);
+    write_frame(&mut store, START_MS + 60_000, START_MS);
+    fs::remove_file(&list_segments(directory.path())[1]).unwrap();
+    fs::remove_file(directory.path().join("last_block")).unwrap();
+    let (times, has_damage) = query_frames(&open_store(directory.path(), &credentials).unwrap());
+    assert_eq!(times, [0]);
+    assert!(has_damage, "known issue: the deletion is not reported");
+}
+
 /// Copies one page at `time_ms`, and returns whether one was missing.
 fn copy_page(source: &Store, target: &mut Store, time_ms: i64) -> bool {
     let progress = target.write_evidence(Evidence::default(), time_ms).backfill;
@@ -265,7 +278,12 @@ fn copy_page(source: &Store, target: &mut Store, time_ms: i64) -> bool {
     for _ in 0..2 {
         let page = source.read_backfill_page(until_ms).unwrap();
         target.queue_backfill_page(
-            ReceivedPage { page, source: NodeId(1), is_last_source: true },
+            ReceivedPage {
+                page,
+                source: NodeId(1),
+                is_last_source: true,
+                source_kind: SourceKind::SameSite,
+            },
             time_ms,
         );
     }
@@ -324,7 +342,12 @@ fn copy_gap_page(source: &Store, target: &mut Store, sources: &RecordSources) ->
     assert_eq!([NodeId(gap.partner)], sources.partners[..]);
     let page = source.read_gap_page(gap.to_request()).unwrap();
     let frame_count = page.evidence.runs.len();
-    let page = ReceivedPage { page, source: NodeId(gap.partner), is_last_source: true };
+    let page = ReceivedPage {
+        page,
+        source: NodeId(gap.partner),
+        is_last_source: true,
+        source_kind: SourceKind::SameSite,
+    };
     target.queue_backfill_page(page, time_ms);
     assert_eq!(target.write_evidence(Evidence::default(), time_ms).write_error, None);
     Some(frame_count)
@@ -472,4 +495,45 @@ fn an_outdated_or_torn_last_block_file_is_no_damage() {
         assert_eq!(query_frames(&store), (vec![0, 1, 2, 60_000], false));
         assert_eq!(store.verify_segments(drop).unwrap(), []);
     }
+}
+
+/// A new store's first batch of relay 0 has `number`. Returns how many frames it copies from a recorder
+/// of `source_kind` with eight earlier batches of `relay`, and whether it then asks other sites.
+fn copy_earlier_batches(number: u64, source_kind: SourceKind, relay: u32) -> (usize, bool) {
+    let (_source_directory, _, _, mut source) = create_store();
+    let (_directory, _, _, mut target) = create_store();
+    for time_ms in (0..8).map(|index| START_MS + index * BATCH_MS) {
+        let mut evidence = build_frame(time_ms);
+        evidence.coverage[0].relay = relay;
+        source.write_evidence(evidence, time_ms);
+    }
+    write_batch(&mut target, 9, (1, number));
+    loop {
+        let time_ms = START_MS + 600_000;
+        let progress = target.write_evidence(Evidence::default(), time_ms).backfill;
+        let position = progress.get_position(NodeId(1));
+        let Some(until_ms) =
+            position.filter(|_| source_kind != SourceKind::Other || progress.has_remote_history())
+        else {
+            return (query_frames(&target).0.len() - 1, progress.has_remote_history());
+        };
+        let page = source.read_backfill_page(until_ms).unwrap();
+        let page = ReceivedPage { page, source: NodeId(1), is_last_source: false, source_kind };
+        target.queue_backfill_page(page, time_ms);
+    }
+}
+
+#[test]
+fn another_site_is_copied_only_if_it_alone_has_the_earlier_batches_of_a_relay() {
+    assert_eq!(copy_earlier_batches(9, SourceKind::Other, 0), (8, true));
+    assert_eq!(copy_earlier_batches(9, SourceKind::Other, 5), (0, true));
+    assert_eq!(copy_earlier_batches(9, SourceKind::RemotePartner, 5), (8, true));
+    assert_eq!(copy_earlier_batches(9, SourceKind::SameSite, 0), (8, false));
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn another_site_is_copied_after_a_restart_of_the_relay() {
+    let (frame_count, _) = copy_earlier_batches(1, SourceKind::Other, 0);
+    assert!(frame_count == 8, "known issue: frame_count is {frame_count}, expected 8");
 }

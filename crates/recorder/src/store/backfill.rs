@@ -19,6 +19,8 @@ use super::{Scan, Store};
 const PROGRESS_NAME: &str = "backfill.json";
 /// About 10 MB at 100 talkers. It divides a minute.
 const PAGE_MS: i64 = 30_000;
+/// A site's relays learn of a new recorder within this time of each other.
+const MAX_START_SPREAD_MS: i64 = 2000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -27,15 +29,34 @@ pub enum BackfillProgress {
     Unstarted,
     /// The records before `start_ms` are copied from each partner. `positions` has the end of the next page
     /// by the partner's id, or `None` after its last page.
-    Copying { start_ms: i64, positions: BTreeMap<u32, Option<i64>> },
+    Copying {
+        start_ms: i64,
+        positions: BTreeMap<u32, Option<i64>>,
+        #[serde(default)]
+        remote_history: Option<RemoteHistory>,
+    },
     #[default]
     Complete,
 }
 
+/// `relay` sent its batches before `until_ms` to other recorders, and none of this site has shown one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RemoteHistory {
+    relay: u32,
+    until_ms: i64,
+    /// A recorder of another site has one.
+    is_found: bool,
+}
+
 impl BackfillProgress {
+    /// Returns whether recorders that are no partners must be asked too.
+    pub fn has_remote_history(&self) -> bool {
+        matches!(self, Self::Copying { remote_history: Some(_), .. })
+    }
+
     /// Returns the end of the next page to copy from `partner`.
     pub fn get_position(&self, partner: NodeId) -> Option<i64> {
-        let Self::Copying { start_ms, positions } = self else { return None };
+        let Self::Copying { start_ms, positions, .. } = self else { return None };
         positions.get(&partner.0).copied().unwrap_or(Some(*start_ms))
     }
 
@@ -60,6 +81,15 @@ pub struct ReceivedPage {
     pub page: BackfillPage,
     pub source: NodeId,
     pub is_last_source: bool,
+    pub source_kind: SourceKind,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum SourceKind {
+    SameSite,
+    RemotePartner,
+    /// It is asked only for a [`RemoteHistory`].
+    Other,
 }
 
 impl Store {
@@ -135,10 +165,12 @@ impl Store {
     /// Leaves the records of a page to the next write, unless it is not the next page. `time_ms`
     /// must be confirmed.
     pub fn queue_backfill_page(&mut self, received: ReceivedPage, time_ms: i64) {
-        let ReceivedPage { mut page, source, is_last_source } = received;
-        self.retention.inherit_days(page.retention_days);
+        let ReceivedPage { mut page, source, is_last_source, source_kind } = received;
+        if source_kind != SourceKind::Other {
+            self.retention.inherit_days(page.retention_days);
+        }
         let retained = time_ms - self.get_retention_ms()..page.until_ms;
-        let position = page.from_ms.filter(|from_ms| retained.contains(from_ms));
+        let mut position = page.from_ms.filter(|from_ms| retained.contains(from_ms));
         if let Some(request) = page.gap {
             if !self.gap_tracker.set_position(source, request, position) {
                 return;
@@ -146,7 +178,24 @@ impl Store {
             self.gap_tracker.add_late_minutes(source, request, &page.evidence.coverage);
         } else if self.backfill.get_position(source) != Some(page.until_ms) {
             return;
-        } else if let BackfillProgress::Copying { positions, .. } = &mut self.backfill {
+        } else if let BackfillProgress::Copying { positions, remote_history, .. } =
+            &mut self.backfill
+        {
+            let batches = &page.evidence.coverage;
+            remote_history.take_if(|history| {
+                source_kind == SourceKind::SameSite
+                    && batches.iter().any(|batch| batch.until_ms < history.until_ms)
+            });
+            if let Some(history) =
+                remote_history.as_mut().filter(|_| source_kind != SourceKind::SameSite)
+            {
+                history.is_found |= batches.iter().any(|batch| batch.relay == history.relay);
+                // A site that has lost both of its disks must not copy all other sites' recordings.
+                if !history.is_found && source_kind == SourceKind::Other {
+                    position.take_if(|from_ms| *from_ms < history.until_ms.saturating_sub(PAGE_MS));
+                    page.evidence = Evidence::default();
+                }
+            }
             positions.insert(source.0, position);
         }
         if let Some(from_ms) = position {
@@ -166,7 +215,13 @@ impl Store {
             && let Some(until_ms) = evidence.coverage.iter().map(|coverage| coverage.until_ms).max()
         {
             let start_ms = until_ms.max(self.time_ms);
-            self.backfill = BackfillProgress::Copying { start_ms, positions: BTreeMap::new() };
+            let earliest = evidence.coverage.iter().min_by_key(|batch| batch.from_ms);
+            let remote_history = earliest.filter(|batch| batch.first_number > 1).map(|batch| {
+                let until_ms = batch.from_ms.saturating_sub(MAX_START_SPREAD_MS);
+                RemoteHistory { relay: batch.relay, until_ms, is_found: false }
+            });
+            self.backfill =
+                BackfillProgress::Copying { start_ms, positions: BTreeMap::new(), remote_history };
         }
     }
 

@@ -16,7 +16,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-pub use backfill::{BackfillProgress, ReceivedPage};
+pub use backfill::{BackfillProgress, ReceivedPage, SourceKind};
 pub use gaps::collect_late_minutes;
 pub use gaps::{Gap, RecordSources};
 pub use keys::SegmentKeys;

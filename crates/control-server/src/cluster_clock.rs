@@ -282,8 +282,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "known issue:")]
     fn one_slow_clock_of_two_has_no_effect_without_relays() {
-        assert_eq!(compute_error_ms(3, &[&[0, 3]]), 0);
-        let error_ms = compute_error_ms(3, &[&[0, -3]]);
+        assert_eq!(compute_error_ms(3, &[&[0, 1]]), 0);
+        let error_ms = compute_error_ms(3, &[&[0, -1]]);
         assert!(error_ms == 0, "known issue: error_ms is {error_ms}");
     }
 

@@ -15,3 +15,8 @@ cannot judge the old lineage's frames, and returning to its view would undo a mu
 
 **Second fix.** An independent test showed that a headset that had since been moved ignored those reports. It now also takes them
 for channels outside its view.
+
+**Third fix.** The others still counted that headset as a listener, so their speech went unheard with no cue. Its relay now announces it as unreachable until
+the routes catch up. A talker with no other listener gets the no-listeners cue, and a safety-critical channel treats it as any lost member. Both ends now know of the silence.
+Speech would need each frame stamped for two lineages, and a gate that matches users by name; that was not built.
+The test is `a_talker_is_told_that_a_listener_of_a_newer_lineage_cannot_hear`.

@@ -5,6 +5,5 @@ Each was examined by reading; no fix was built. Each has an expected failure, ex
 | Bug | Why it stays |
 | --- | --- |
 | A lift's member is off or cut off before the join | Relays see the same silence as from a pulled battery after a shift. Of 9,000 users, at most 2,500 are online, so an alarm for each such member would sound at most joins. The member's own link alarm sounds |
-| A listener missed a move that only the talker's headset still holds | Promise 2 forbids playing the new channel at the listener's version, and no node can build its newer view. The talker's statement covers only the talker |
 | A cut-off control node reports `site_unreachable` | It does lack that site's presence and emergencies, as the message says |
 | `disk_repaired` was missing once | The cause is unknown. The relay sends the flag on each new connection. The check read the status from control nodes that had just restarted too, so one may not yet have heard that relay |

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quayvox_protocol::access::{MemberHeadset, Reachability};
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{ChannelId, Revision, UserId, View};
+use quayvox_routing::{ChannelId, ChannelSlice, Revision, UserId, View};
 
 use super::MemberRecord;
 use crate::connection::Connections;
@@ -24,6 +24,12 @@ pub(crate) struct Presence {
     current: BTreeMap<ChannelId, Reachability>,
     /// The primary is cut off on an older lineage, in which the channels may differ from the view's.
     has_older_lineage: bool,
+    /// The primary is behind the view, and lacks a talker who has since joined a safety-critical channel.
+    has_unknown_member: bool,
+    /// The emergency channels that each relay has reported without listeners.
+    unheard_alert_reports: BTreeSet<(ConnectionId, ChannelId)>,
+    /// Those of the primary.
+    unheard_alerts: BTreeSet<ChannelId>,
     /// Unacknowledged members who are unreachable or have a device fault, in the safety-critical
     /// channels that are too large for supervision.
     pub dropped_members: BTreeSet<DroppedMember>,
@@ -47,6 +53,8 @@ impl Presence {
         }
         let id = ChannelId(report.channel);
         if id.is_alert() {
+            self.unheard_alert_reports.remove(&(connection, id));
+            self.unheard_alert_reports.extend((!report.has_listeners).then_some((connection, id)));
             return;
         } else if id.is_call() {
             self.reports.retain(|(source, channel), _| *source != connection || !channel.is_call());
@@ -59,10 +67,13 @@ impl Presence {
     /// Returns true unless the primary has reported otherwise.
     pub fn has_listeners(&self, channel: ChannelId) -> bool {
         self.current.get(&channel).is_none_or(|report| report.has_listeners)
+            && !self.unheard_alerts.contains(&channel)
     }
 
     pub fn is_partitioned(&self) -> bool {
-        self.has_older_lineage || self.current.values().any(|report| report.is_partitioned)
+        self.has_older_lineage
+            || self.has_unknown_member
+            || self.current.values().any(|report| report.is_partitioned)
     }
 
     pub fn iter_reports(&self) -> impl Iterator<Item = &Reachability> {
@@ -86,6 +97,10 @@ impl Presence {
         let channels = view.channels.iter().chain(&view.call);
         self.current.retain(|id, _| channels.clone().any(|channel| channel.id == *id));
         let primary = connections.get_primary().map(|primary| primary.connection);
+        self.unheard_alert_reports.retain(|(connection, _)| connections.is_open(*connection));
+        self.unheard_alerts = (self.unheard_alert_reports.iter())
+            .filter_map(|(connection, id)| (Some(*connection) == primary).then_some(*id))
+            .collect();
         self.has_older_lineage = self.reports.iter().any(|((connection, channel), report)| {
             Some(*connection) == primary
                 && report.is_partitioned
@@ -113,6 +128,9 @@ impl Presence {
                 dropped.extend(others.map(|(user, device_tag)| (channel.id, user, device_tag)));
             }
         }
+        self.has_unknown_member = view.channels.iter().any(|channel| {
+            self.current.get(&channel.id).is_some_and(|report| lacks_joiner(report, channel))
+        });
         dropped.retain(|member| self.dropped_members.insert(*member));
         self.dropped_members.retain(|(channel, UserId(user), device_tag)| {
             self.current.get(channel).is_some_and(|report| match device_tag.map(u32::from) {
@@ -124,6 +142,16 @@ impl Presence {
         });
         dropped
     }
+}
+
+/// Returns whether a talker of `channel` may have missed the revision in which it joined.
+fn lacks_joiner(report: &Reachability, channel: &ChannelSlice) -> bool {
+    report.revision.filter(|_| report.is_behind).is_some_and(|revision| {
+        channel.speakers.iter().any(|(user, speaker)| {
+            speaker.speak_since > Revision::from(revision).version
+                && report.members.binary_search(&user.0).is_err()
+        })
+    })
 }
 
 /// Yields the members who went offline since `previous`, then those with a new device fault. For a

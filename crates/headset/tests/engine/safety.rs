@@ -1,8 +1,8 @@
 //! Link, member and emergency alarms.
 
 use quayvox_headset::{Cue, DeviceFaults, Event};
-use quayvox_routing::Operation;
 use quayvox_routing::operation::UpdateUser;
+use quayvox_routing::{Operation, SiteId, UserId};
 
 use crate::testbed::*;
 
@@ -258,4 +258,37 @@ fn a_return_to_a_restarted_relay_gives_no_cue_for_a_listener_at_another_site() {
         testbed.advance_millis(5000);
         assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::NoListeners), []);
     }
+}
+
+#[test]
+fn a_dispatcher_is_told_when_the_answer_to_an_emergency_cannot_reach_its_sender() {
+    let mut testbed = Testbed::start(3);
+    testbed.apply_change([appoint_dispatcher(), Operation::leave_channel("user-2", "crew")]);
+    testbed.clients[DISPATCHER].site = SiteId(1);
+    testbed.restart_client(DISPATCHER);
+    testbed.advance_millis(2000);
+    testbed.clients[TALKER].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(100);
+    testbed.clients[DISPATCHER].engine.answer_emergency(testbed.now, UserId(1)).unwrap();
+    let count_cues = |testbed: &Testbed| {
+        [TALKER, DISPATCHER]
+            .map(|index| testbed.clients[index].find_cue_times(Cue::NoListeners).len())
+    };
+    testbed.press_talk(DISPATCHER);
+    testbed.advance_millis(11_000);
+    assert_eq!(count_cues(&testbed), [0, 0]);
+
+    // The sender's crew still hears the answer.
+    testbed.set_link_state(TALKER, LinkState::Down);
+    testbed.advance_millis(5000);
+    assert_eq!(count_cues(&testbed), [0, 1]);
+    testbed.clients[DISPATCHER].engine.release_talk(testbed.now);
+    testbed.advance_millis(500);
+    assert_eq!(testbed.find_listeners(DISPATCHER), [LISTENER]);
+    assert_eq!(count_cues(&testbed), [0, 2]);
+
+    testbed.set_link_state(TALKER, LinkState::Up);
+    testbed.advance_millis(5000);
+    assert_eq!(testbed.find_listeners(DISPATCHER), [TALKER, LISTENER]);
+    assert_eq!(count_cues(&testbed), [0, 2]);
 }

@@ -135,6 +135,52 @@ fn a_headset_of_a_newer_lineage_than_its_cut_off_relay_sounds_an_alarm() {
 }
 
 #[test]
+fn a_talker_is_told_that_a_listener_of_a_newer_lineage_cannot_hear() {
+    let mut testbed = Testbed::start(2);
+    testbed.lagging_relay = Some(0);
+    testbed.set_link_state(TALKER, LinkState::Down);
+    testbed.control.submit(testbed.now, take_backup(&testbed));
+    testbed.advance_millis(6000);
+    (1..testbed.relays.len()).for_each(|index| testbed.kill_relay(index));
+    testbed.set_link_state(TALKER, LinkState::Up);
+    testbed.advance_millis(5000);
+    for (expected_listeners, is_lagging) in [(&[][..], true), (&[LISTENER], false)] {
+        testbed.clear_events();
+        assert_eq!(testbed.find_listeners(TALKER), expected_listeners);
+        let cue_times = testbed.clients[TALKER].find_cue_times(Cue::NoListeners);
+        assert_eq!(cue_times.len(), usize::from(is_lagging));
+        testbed.lagging_relay = None;
+        testbed.advance_millis(5000);
+    }
+}
+
+#[test]
+fn a_safety_critical_talker_is_warned_of_a_member_who_missed_a_move_that_no_node_holds() {
+    for has_missed_move in [false, true] {
+        let mut testbed = Testbed::start(2);
+        let old_disk = testbed.relay_disks[0].clone();
+        if has_missed_move {
+            testbed.set_link_state(LISTENER, LinkState::Down);
+            // A more recent loss of contact raises the member alarm at the join.
+            testbed.advance_millis(310_000);
+        }
+        let moves = ["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane"));
+        testbed.apply_change(moves);
+        reboot_alone(&mut testbed, old_disk);
+        testbed.set_link_state(LISTENER, LinkState::Up);
+        testbed.advance_millis(15_000);
+        assert_eq!(testbed.find_listeners(TALKER).is_empty(), has_missed_move);
+        let expected_alarms = Vec::from_iter(has_missed_move.then_some(Cue::MembersUnreachable));
+        assert_eq!(testbed.get_alarms(TALKER), expected_alarms);
+
+        testbed.is_control_up = true;
+        testbed.advance_millis(15_000);
+        assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+        assert_eq!(testbed.get_alarms(TALKER), []);
+    }
+}
+
+#[test]
 fn a_relay_with_a_forked_version_applies_later_changes_and_still_reports_the_fork() {
     let [other, mut testbed] = ["yard", "berth"].map(|channel| {
         let mut testbed = Testbed::start(1);

@@ -114,7 +114,8 @@ pub struct Refused {
 pub struct Reachability {
     #[prost(uint32, tag = "1")]
     pub channel: u32,
-    /// At least one other user who hears the channel is reachable, with a working earpiece.
+    /// At least one other user who hears the channel is reachable, with a working earpiece. For the
+    /// recipients of an emergency, that user must be its sender.
     #[prost(bool, tag = "2")]
     pub has_listeners: bool,
     /// Members were online at a site that this relay can no longer reach.
@@ -167,6 +168,10 @@ pub struct Reachability {
     /// The sites that may have unreachable members, and whose presence this relay has not received.
     #[prost(uint32, repeated, tag = "18")]
     pub unknown_sites: Vec<u32>,
+    /// On a safety-critical channel: the relay lacks the headset's revision, and a control majority
+    /// could not supply it. It then knows only those later joiners who have that revision too.
+    #[prost(bool, tag = "19")]
+    pub is_behind: bool,
 }
 
 /// One headset of a user, as its streams identify it.

@@ -13,6 +13,7 @@ use smallvec::{Array, SmallVec};
 
 use super::Coordinator;
 use super::peers::Scope;
+use super::presence::has_newer_lineage;
 use super::timers::Timer;
 use crate::worker::{Destinations, Instruction, SpeechClass, TRUNK_WORKER, iter_worker_indices};
 
@@ -237,6 +238,8 @@ impl Coordinator {
             ..Reachability::default()
         };
 
+        let alert_senders = id.get_alert_sender().map(|id| [id, snapshot.get_acting_user(id)]);
+
         let tracked = self.channels.tracked.entry(id).or_default();
         for connection in std::mem::take(&mut tracked.former_listeners) {
             if self.sessions.by_connection.contains_key(&connection) {
@@ -251,14 +254,16 @@ impl Coordinator {
             if is_starting {
                 continue;
             }
-            // No frame passes between lineages, and no statement can bridge them.
-            let has_newer_lineage = (session.requested_rights)
-                .is_some_and(|view| view.lineage > snapshot.revision.lineage);
+            let has_newer_lineage = has_newer_lineage(session, snapshot);
+            let addressees = alert_senders.filter(|senders| !senders.contains(&session.user));
             let mut reachability = Reachability {
                 has_listeners: !has_newer_lineage
                     && reachable_members.iter().any(|(member, availability)| {
-                        *member != session.user && availability.can_hear()
+                        *member != session.user
+                            && availability.can_hear()
+                            && addressees.is_none_or(|addressees| addressees.contains(member))
                     }),
+                is_behind: is_safety_critical && session.requested_rights > Some(snapshot.revision),
                 is_partitioned: is_partitioned || has_newer_lineage,
                 ..common.clone()
             };

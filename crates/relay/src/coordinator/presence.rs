@@ -10,7 +10,7 @@ use std::time::Duration;
 use quayvox_protocol::access::{MemberHeadset, get_device_tag};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::{Availability, Presence, TrunkMessage};
-use quayvox_routing::{NodeId, SiteId, UserId};
+use quayvox_routing::{NodeId, SiteId, Snapshot, UserId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -40,6 +40,11 @@ impl Attachment {
     pub fn get_availability(&self, is_node_up: bool) -> Availability {
         if is_node_up { self.availability } else { Availability::Unreachable }
     }
+}
+
+/// No frame passes between lineages, and no statement can bridge them.
+pub(super) fn has_newer_lineage(session: &AttachedSession, snapshot: &Snapshot) -> bool {
+    session.requested_rights.is_some_and(|view| view.lineage > snapshot.revision.lineage)
 }
 
 fn get_session_availability(session: &AttachedSession, is_supervised: bool) -> Availability {
@@ -175,7 +180,10 @@ impl Coordinator {
         });
         let (mut availability, mut headsets) = (None, HearingHeadsets::new());
         for session in sessions.filter(|session| session.user == user) {
-            let state = get_session_availability(session, is_supervised);
+            let state = match &self.snapshot {
+                Some(snapshot) if has_newer_lineage(session, snapshot) => Availability::Unreachable,
+                _ => get_session_availability(session, is_supervised),
+            };
             availability = availability.max(Some(state));
             if let Some(record) = record.filter(|_| state.can_hear()) {
                 headsets.push((get_device_tag(record, (session.subject, session.headset)), state));

@@ -41,18 +41,43 @@ impl Coordinator {
         self.advance_recovery(now);
         self.send_periodic_status(now);
         self.update_stated_rights(now);
-        self.request_newer_rights();
+        self.request_newer_rights(now);
+        self.release_newer_sessions(now);
     }
 
     /// Without a control majority, asks the headsets that have a newer view from their other relay.
-    fn request_newer_rights(&mut self) {
+    fn request_newer_rights(&mut self, now: LocalTime) {
         let revision = self.replica.get_revision().filter(|_| self.stated_rights.is_enabled());
         let Some(revision) = revision else { return };
+        let mut connections = Vec::new();
         for (connection, session) in &mut self.sessions.by_connection {
             if session.state.applied > session.requested_rights.max(Some(revision)) {
                 session.requested_rights = session.state.applied;
                 self.outbox.send_message(*connection, RelayMessage::RequestRights(()).into_bytes());
+                connections.push(*connection);
+            }
+        }
+        self.stated_rights.newer_sessions.extend(&connections);
+        self.refresh_session_reports(now, connections);
+    }
+
+    /// Forgets the sessions that have ended, or whose revision the routes have reached.
+    fn release_newer_sessions(&mut self, now: LocalTime) {
+        let revision = self.snapshot.as_ref().map(|snapshot| snapshot.revision);
+        let released = self.stated_rights.newer_sessions.extract_if(.., |connection| {
+            let session = self.sessions.by_connection.get(connection);
+            session.is_none_or(|session| session.requested_rights <= revision)
+        });
+        let connections = released.collect();
+        self.refresh_session_reports(now, connections);
+    }
+
+    /// Recomputes what depends on whether `connections` are ahead of this relay.
+    fn refresh_session_reports(&mut self, now: LocalTime, connections: Vec<ConnectionId>) {
+        for connection in connections {
+            if let Some(session) = self.sessions.by_connection.get(&connection) {
                 session.channels.iter().for_each(|id| self.channels.mark_dirty(*id, false));
+                self.update_local_presence(now, session.user);
             }
         }
     }
@@ -329,6 +354,7 @@ impl Coordinator {
         for connection in connections {
             self.synchronize_session(now, connection);
         }
+        self.release_newer_sessions(now);
         if has_new_topology || !self.lifecycle.is_current() {
             self.update_readiness(now);
         }

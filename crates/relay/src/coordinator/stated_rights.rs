@@ -1,12 +1,13 @@
 //! Users' rights that are newer than this relay's routes, from the signed statements that their
 //! headsets present. See `journal/relay-rollback.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_protocol::signing::{Keyring, SignedRights};
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{Affected, Revision, Snapshot, UserId, UserRights};
 
 use super::peers::Scope;
@@ -28,6 +29,8 @@ pub(super) struct StatedRights {
     /// False while a control majority can supply the routes, so that no relay can then override them.
     is_enabled: bool,
     has_changed: bool,
+    /// The sessions whose `requested_rights` this relay's routes have yet to reach.
+    pub newer_sessions: BTreeSet<ConnectionId>,
 }
 
 /// A statement goes to each peer of its headset's relay, and from another site to the whole mesh.
@@ -37,7 +40,13 @@ pub(super) fn is_recipient(source: Option<Scope>, peer: Option<Scope>) -> bool {
 
 impl StatedRights {
     pub fn new(keyring: Arc<dyn Keyring>) -> Self {
-        Self { keyring, statements: BTreeMap::new(), is_enabled: true, has_changed: false }
+        Self {
+            keyring,
+            statements: BTreeMap::new(),
+            is_enabled: true,
+            has_changed: false,
+            newer_sessions: BTreeSet::new(),
+        }
     }
 
     /// Returns whether `signed` is valid, and newer than `snapshot` and any other for its user.

@@ -2,7 +2,8 @@
 
 **Found by** random faults in the simulator, and an independent test on real processes.
 
-**Symptom.** With no control majority, and relays on old disks, the listener heard nothing. Neither end had an alarm, even on a safety-critical channel.
+**Symptom.** With no control majority, and relays on old disks, the listener heard nothing. On a safety-critical channel, the talker had an alarm only if he had
+been online shortly before the move.
 
 **Cause.** The relay learns the talker's new channel from her signed statement, which covers only herself. It reported that channel without the listener, and she took the report as complete.
 

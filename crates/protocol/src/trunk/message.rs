@@ -5,7 +5,7 @@ use prost::Message;
 use quayvox_routing::UserId;
 
 use super::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
-use crate::access::{Alert, MemberHeadset, WireRevision};
+use crate::access::{Alert, AlertId, MemberHeadset, WireRevision};
 use crate::distribution::{CatchUpRequest, Update};
 use crate::signing::SignedRights;
 
@@ -36,11 +36,23 @@ pub enum TrunkMessage {
     /// Like `CatchUp`, from an idle spare. While routes keep changing, it gets one update a second.
     #[prost(message, tag = "15")]
     BatchedCatchUp(CatchUpRequest),
+    /// Follows its `Alert` on a new connection.
+    #[prost(message, tag = "16")]
+    AlertRecipients(AlertRecipients),
+}
+
+/// The users who may hold an alert. A restarted relay cannot derive the former crew members.
+#[derive(Clone, PartialEq, Message)]
+pub struct AlertRecipients {
+    #[prost(message, required, tag = "1")]
+    pub id: AlertId,
+    #[prost(uint32, repeated, tag = "2")]
+    pub users: Vec<u32>,
 }
 
 #[derive(Clone, PartialEq, Message)]
 struct Envelope {
-    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 13, 14, 15")]
+    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 13, 14, 15, 16")]
     message: Option<TrunkMessage>,
 }
 

@@ -11,5 +11,5 @@ mod tunnel;
 pub use detour::{ENCAPSULATION_SIZE, EncapsulatedDatagram, Routing, encapsulate_datagram};
 pub use feedback::Feedback;
 pub use heartbeat::Heartbeat;
-pub use message::{Availability, Hello, Presence, TRUNK_VERSION, TrunkMessage};
+pub use message::{AlertRecipients, Availability, Hello, Presence, TRUNK_VERSION, TrunkMessage};
 pub use tunnel::{TunnelBody, TunnelMessage, TunnelSetup};

@@ -13,6 +13,7 @@ use quayvox_protocol::recording::ClockOffset;
 use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
+use quayvox_protocol::trunk::AlertRecipients;
 use quayvox_routing::{Revision, SiteId, Snapshot, UserId};
 
 use super::alert_downtime::{AGE_TOLERANCE_MS, Downtime};
@@ -37,6 +38,8 @@ struct StoredAlerts {
     /// The alerts whose correction for an earlier downtime is not yet due.
     #[prost(message, repeated, tag = "4")]
     uncorrected_ids: Vec<AlertId>,
+    #[prost(message, repeated, tag = "5")]
+    recipients: Vec<AlertRecipients>,
 }
 
 /// Why an alert is sent to other nodes, in order of the number of recipients.
@@ -66,6 +69,17 @@ struct Entry {
 }
 
 impl Entry {
+    fn carries_voice(&self, now: LocalTime) -> bool {
+        self.alert.get_voice_deadline().is_none_or(|deadline| now < deadline)
+    }
+
+    /// Returns whether any of `users` is new.
+    fn add_recipients(&mut self, users: impl IntoIterator<Item = UserId>) -> bool {
+        let previous_count = self.recipients.len();
+        self.recipients.extend(users);
+        self.recipients.len() > previous_count
+    }
+
     /// Returns the alert with the relay's downtime in its age, which headsets get at once.
     fn build_estimate(&self, now: LocalTime, wall_offset: Option<ClockOffset>) -> Alert {
         let alert = self.alert.build_message(now);
@@ -125,7 +139,7 @@ impl AlertTable {
     pub fn load(now: LocalTime, entries: &Entries) -> Self {
         let stored = StoredAlerts::decode(entries.get(ALERTS_KEY).cloned().unwrap_or_default())
             .inspect_err(|error| tracing::error!(%error, "ignoring the stored emergency alerts"));
-        let StoredAlerts { alerts, archive, press_times_ms, uncorrected_ids } =
+        let StoredAlerts { alerts, archive, press_times_ms, uncorrected_ids, recipients } =
             stored.unwrap_or_default();
         let mut table = Self { archive: archive.into(), ..Self::default() };
         for (index, alert) in alerts.into_iter().enumerate() {
@@ -134,6 +148,8 @@ impl AlertTable {
             });
             table.insert_alert(now, alert, Some(now + LOG_ANSWER_TIMEOUT)).downtime = downtime;
         }
+        recipients.iter().for_each(|recipients| table.merge_recipients(recipients));
+        table.has_unwritten_change = false;
         table
     }
 
@@ -151,6 +167,22 @@ impl AlertTable {
 
     pub fn iter_alerts(&self, now: LocalTime) -> impl Iterator<Item = Alert> {
         self.entries.values().map(move |entry| entry.alert.build_message(now))
+    }
+
+    /// Yields the recipients of each alert that carries voice.
+    pub fn iter_recipients(&self, now: LocalTime) -> impl Iterator<Item = AlertRecipients> {
+        self.entries.values().filter(move |entry| entry.carries_voice(now)).map(|entry| {
+            let users = entry.recipients.iter().map(|user| user.0).collect();
+            AlertRecipients { id: entry.alert.id, users }
+        })
+    }
+
+    pub fn merge_recipients(&mut self, recipients: &AlertRecipients) {
+        let Some(entry) = self.entries.get_mut(&recipients.id) else { return };
+        if entry.add_recipients(recipients.users.iter().copied().map(UserId)) {
+            self.pending_ids.insert(recipients.id);
+            self.has_unwritten_change = true;
+        }
     }
 
     pub fn has_closed_alerts(&self) -> bool {
@@ -318,8 +350,8 @@ impl AlertTable {
     pub fn poll_audiences(&mut self, now: LocalTime) -> Option<BTreeMap<UserId, AlertAudience>> {
         std::mem::take(&mut self.are_audiences_stale).then(|| {
             let mut audiences = BTreeMap::<_, AlertAudience>::new();
-            for Entry { alert, recipients, .. } in self.entries.values() {
-                if alert.get_voice_deadline().is_none_or(|deadline| now < deadline) {
+            for entry @ Entry { alert, recipients, .. } in self.entries.values() {
+                if entry.carries_voice(now) {
                     let audience = audiences.entry(UserId(alert.id.user)).or_default();
                     audience.sites.extend(alert.iter_sites());
                     audience.recipients.extend(recipients);
@@ -345,7 +377,9 @@ impl AlertTable {
             });
             let uncorrected_ids = uncorrected.map(|entry| entry.alert.id).collect();
             let alerts = self.iter_alerts(now).collect();
-            StoredAlerts { alerts, archive, press_times_ms, uncorrected_ids }.encode_to_vec()
+            let recipients = self.iter_recipients(now).collect();
+            StoredAlerts { alerts, archive, press_times_ms, uncorrected_ids, recipients }
+                .encode_to_vec()
         })
     }
 
@@ -374,9 +408,8 @@ impl AlertTable {
             let alerted = dispatchers.iter().filter(|user| {
                 alert.iter_sites().any(|site| snapshot.is_dispatcher_alerted(user, sender, site))
             });
-            entry
-                .recipients
-                .extend(alerted.map(|user| user.id).chain(snapshot.collect_crew(sender)));
+            let users = alerted.map(|user| user.id).chain(snapshot.collect_crew(sender));
+            self.has_unwritten_change |= entry.add_recipients(users) && entry.carries_voice(now);
             let connections =
                 entry.recipients.iter().flat_map(|user| get_connections(*user)).collect();
             let notified = std::mem::replace(&mut entry.notified_connections, connections);
@@ -403,4 +436,16 @@ fn a_restart_restores_only_voice_that_has_not_expired() {
         table.poll_audiences(start_time).unwrap().len()
     });
     assert_eq!(audience_counts, [1, 0]);
+}
+
+#[test]
+fn a_restart_keeps_the_recipients() {
+    let (mut table, now, id) = (AlertTable::default(), LocalTime::MIN_START, AlertId::default());
+    table.merge_alert(now, Alert::default(), OfferCause::Forwarded);
+    table.poll_write();
+    table.merge_recipients(&AlertRecipients { id, users: vec![7] });
+    let entries = Entries::from_iter([(ALERTS_KEY.into(), table.poll_write().unwrap().into())]);
+    let mut table = AlertTable::load(now, &entries);
+    table.run_maintenance(now, None);
+    assert!(table.poll_audiences(now).unwrap()[&UserId(id.user)].recipients.contains(&UserId(7)));
 }

@@ -104,6 +104,9 @@ impl Coordinator {
         for alert in Vec::from_iter(self.alerts.iter_alerts(now)) {
             self.send_to_peer(peer, TrunkMessage::Alert(alert));
         }
+        for recipients in Vec::from_iter(self.alerts.iter_recipients(now)) {
+            self.send_to_peer(peer, TrunkMessage::AlertRecipients(recipients));
+        }
     }
 
     pub(super) fn send_pending_alerts(&mut self, now: LocalTime) {

@@ -280,6 +280,10 @@ impl Coordinator {
             }
             Ok(TrunkMessage::Update(update)) => self.handle_peer_update(now, node, &update),
             Ok(TrunkMessage::Alert(alert)) => self.merge_node_alert(now, Some(node), alert),
+            Ok(TrunkMessage::AlertRecipients(recipients)) => {
+                self.alerts.merge_recipients(&recipients);
+                self.send_pending_alerts(now);
+            }
             Ok(TrunkMessage::Rights(signed)) => {
                 let source = peer.scope.or(Some(Scope::Mesh));
                 self.accept_rights(now, &signed, source);

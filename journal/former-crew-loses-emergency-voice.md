@@ -1,0 +1,14 @@
+# A relay's restart took an emergency's voice from a former crew member
+
+**Found by** an independent test of the core on real processes.
+
+**Symptom.** After a rolling restart of the sender's site, a member at another site who had left her crew kept the siren, but heard none of her speech.
+
+**Cause.** A relay kept an alert's recipients only in memory, and rebuilt them from the present crew and its own headsets.
+
+**Fix.** While an alert carries voice, relays store its recipients, and send them to each newly connected peer.
+
+**Cost and limits.** One more trunk message and stored field, which 0.2.0 ignores, and a write when a recipient is added. If every relay that knew the member loses its disk
+or runs 0.2.0, only his own relays learn of him again.
+
+**Tests.** `history/former-crew-loses-emergency-voice` and `a_restart_keeps_the_recipients`.

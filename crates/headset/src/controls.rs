@@ -212,6 +212,9 @@ impl Headset {
     /// Alerts the site's dispatchers and the user's crew, until a dispatcher acknowledges it. Once a
     /// relay has the alert, the user hears its siren, and the microphone is open to them for 10 s.
     pub fn raise_emergency(&mut self, now: LocalTime) {
+        if let Some(settings) = &mut self.lock.pending_settings {
+            settings.alert_sender = Some(self.emergencies.get_user());
+        }
         self.emergencies.raise_alert(now, self.rng.random(), self.connections.get_site());
         self.offer_alerts(now);
         self.record_activity(now);

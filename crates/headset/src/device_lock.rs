@@ -100,6 +100,8 @@ pub(crate) struct DeviceLock {
 pub(crate) struct HolderSettings {
     pub has_talk_mode: bool,
     pub has_lone_worker_interval: bool,
+    /// The user whom an emergency has named meanwhile.
+    pub alert_sender: Option<UserId>,
 }
 
 impl DeviceLock {

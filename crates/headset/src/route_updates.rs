@@ -120,7 +120,7 @@ impl Headset {
             self.alert_channels
                 .extend_view(&mut routes, |sender| self.emergencies.carries_voice(sender));
         }
-        self.lock.pending_settings.take_if(|_| wearer.is_some());
+        let settings = self.lock.pending_settings.take_if(|_| wearer.is_some());
         let previous = self.routes.replace(routes.clone());
         let has_new_wearer =
             std::mem::replace(&mut self.wearer, wearer) != wearer || previous.is_none();
@@ -151,6 +151,13 @@ impl Headset {
         self.report_lock(view);
         self.report_selection(view);
         self.send_requests(now);
+        // An emergency during the sign-in has not reached the new holder's crew.
+        if settings
+            .and_then(|settings| settings.alert_sender)
+            .is_some_and(|user| user != view.user.id)
+        {
+            self.raise_emergency(now);
+        }
     }
 
     /// Returns whether only the lock keeps the device from playing `route`.

@@ -163,6 +163,11 @@ impl EngineLoop {
                 self.core.stack.engine.set_power_save(now, state.has_power_save);
                 self.core.stack.engine.set_access_point(state.access_point);
             }
+            // The signal that stops a pipeline also ends the reader of `--output -`.
+            Ok(Input::Stop(Err(error)))
+                if self.is_stopping.load(Ordering::Relaxed)
+                    && error.downcast_ref().map(std::io::Error::kind)
+                        == Some(std::io::ErrorKind::BrokenPipe) => {}
             Ok(Input::Stop(result)) => {
                 result.map(|()| self.is_stopping.store(true, Ordering::Relaxed))?
             }

@@ -92,9 +92,6 @@ impl Destination {
                 }
                 match output.write_all(block.map(i16::to_le_bytes).as_flattened()) {
                     Ok(()) => return true,
-                    Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
-                        context.try_stop_client(Ok(()))
-                    }
                     result => context
                         .try_stop_client(result.context("cannot write audio to standard output")),
                 }

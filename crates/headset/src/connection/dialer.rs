@@ -436,8 +436,7 @@ impl Connections {
         let (service, is_fallback) =
             (self.get_service(now), !is_discovery && relay.site != self.sites.site);
         // Behind an isolated primary, a discovery carries an alert.
-        let is_urgent =
-            is_discovery && self.get_primary().is_some_and(|primary| primary.is_isolated);
+        let is_urgent = is_discovery && self.is_primary_isolated();
         if !(is_urgent
             || self.is_handshake_due(now)
             || is_fallback && self.needs_initial_fallback())

@@ -19,6 +19,9 @@ const DISCOVERY_INTERVAL: Duration = Duration::from_secs(300);
 const FIRST_HOME_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// An alert that is still unlogged at this age may not have left its site.
 const ALERT_LOG_TIMEOUT_MS: u64 = 2000;
+/// A logged alert that is still open at this age may have reached no dispatcher.
+const ALERT_ACKNOWLEDGEMENT_TIMEOUT_MS: u64 = 12_000;
+const MAX_ALERT_DISCOVERY_DELAY: Duration = Duration::from_secs(55);
 /// While the user's alert is open, and either overdue or behind a remote or isolated primary.
 const ALERT_DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -221,10 +224,32 @@ impl Connections {
         }
         // A session of a discovery gets the alert too.
         let is_overdue = !alert.is_logged && alert.age_ms >= ALERT_LOG_TIMEOUT_MS;
-        if (is_overdue
+        if is_overdue
             || primary.is_isolated
-            || round_trip.is_some_and(|time| time > REMOTE_ROUND_TRIP))
-            && now >= self.sites.next_alert_discovery_at
+            || round_trip.is_some_and(|time| time > REMOTE_ROUND_TRIP)
+        {
+            self.start_alert_discovery(now, Duration::ZERO);
+        } else if alert.age_ms >= ALERT_ACKNOWLEDGEMENT_TIMEOUT_MS {
+            // The majority that logged it may be cut off from each dispatcher.
+            let delay = Duration::from_millis(alert.age_ms / 2).min(MAX_ALERT_DISCOVERY_DELAY);
+            self.start_alert_discovery(now, delay);
+        }
+    }
+
+    /// Lets a dispatcher behind an isolated relay exchange alerts with the other sites.
+    pub fn poll_remote_alerts(&mut self, now: LocalTime) {
+        if self.is_primary_isolated() {
+            self.start_alert_discovery(now, Duration::ZERO);
+        }
+    }
+
+    pub(super) fn is_primary_isolated(&self) -> bool {
+        self.get_primary().is_some_and(|primary| primary.is_isolated)
+    }
+
+    /// `delay` extends `ALERT_DISCOVERY_INTERVAL`.
+    fn start_alert_discovery(&mut self, now: LocalTime, delay: Duration) {
+        if now >= self.sites.next_alert_discovery_at + delay
             && self.sites.discovery_queue.is_empty()
         {
             self.sites.next_alert_discovery_at = now + ALERT_DISCOVERY_INTERVAL;

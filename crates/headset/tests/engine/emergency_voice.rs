@@ -284,3 +284,46 @@ fn a_failed_discovery_is_repeated_soon_after_successful_ones() {
     testbed.advance_millis(20_000);
     assert_eq!(testbed.clients[TALKER].engine.get_status(testbed.now).site, SiteId(1));
 }
+
+#[test]
+fn a_dispatcher_at_a_cut_off_site_returns_to_its_restarted_relay_as_soon_as_others() {
+    for partition_ms in [7000, 23_000, 61_000] {
+        let mut testbed = Testbed::start_with_relays(2, 1);
+        let update =
+            UpdateUser { user: "user-1".into(), dispatcher: Some(true), ..Default::default() };
+        testbed.apply_change([update.into()]);
+        testbed.is_partitioned = true;
+        testbed.advance_millis(partition_ms);
+        assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
+        testbed.kill_relay(0);
+        testbed.advance_millis(1000);
+        testbed.start_relay_on_disk(0, testbed.relay_disks[0].clone());
+        let mut outages_ms = [0; 2];
+        for _ in 0..1000 {
+            testbed.advance_millis(10);
+            for (outage_ms, client) in outages_ms.iter_mut().zip(&testbed.clients) {
+                *outage_ms += 10 * u64::from(!client.engine.is_link_up(testbed.now));
+            }
+        }
+        assert!(outages_ms[1] <= outages_ms[0] + 500, "outages_ms is {outages_ms:?}");
+    }
+}
+
+#[test]
+fn repeated_restarts_do_not_postpone_the_lone_worker_emergency() {
+    for is_active in [true, false] {
+        let mut testbed = Testbed::start(2);
+        testbed.clients[TALKER].engine.set_lone_worker_interval(testbed.now, Some(10));
+        for _ in 0..5 {
+            if is_active {
+                testbed.clients[TALKER].engine.record_activity(testbed.now);
+            }
+            testbed.advance_millis(9000);
+            assert!(!is_active || testbed.get_alarms(TALKER).is_empty());
+            testbed.restart_client(TALKER);
+            testbed.advance_millis(if is_active { 9000 } else { 0 });
+            assert!(!is_active || testbed.get_alarms(TALKER).is_empty());
+        }
+        assert_eq!(testbed.get_alarms(LISTENER).contains(&Cue::Emergency), !is_active);
+    }
+}

@@ -766,3 +766,14 @@ fn a_holders_interval_outlasts_a_restart_that_sets_the_interval_of_the_device() 
     present_badge(&mut testbed, "bo", 1000);
     assert_eq!(get_interval(&testbed), Some(3600));
 }
+
+#[test]
+fn an_emergency_during_a_sign_in_reaches_the_new_holders_crew() {
+    for (name, expected) in [("bo", &["bo"][..]), ("nobody", &[])] {
+        let mut testbed = start_testbed();
+        present_badge(&mut testbed, name, 0);
+        testbed.clients[UNIT].engine.raise_emergency(testbed.now);
+        testbed.advance_millis(1000);
+        assert_eq!(collect_alert_senders(&testbed, LASHER), expected);
+    }
+}

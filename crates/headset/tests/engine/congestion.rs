@@ -93,3 +93,13 @@ fn a_relays_pauses_leave_no_congestion() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn slight_jitter_does_not_prolong_congestion() {
+    let mut testbed = start_congested(Some(TALKER));
+    testbed.clients[LISTENER].profile = create_lossy_link(0.0, 0.5, 2.0);
+    testbed.advance_millis(20_000);
+    let level = get_level(&testbed);
+    assert!(level == CongestionLevel::Clear, "known issue: the level is {level:?} after 20 s");
+}

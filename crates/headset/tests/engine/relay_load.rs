@@ -38,3 +38,17 @@ fn datagrams_lost_during_an_overload_are_not_link_loss() {
         assert_eq!(status.link.uplink_loss_percent == 0.0, is_overloaded);
     }
 }
+
+/// At this rate, thousands of headsets keep a coordinator behind once its workers have starved it.
+#[test]
+#[should_panic(expected = "known issue:")]
+fn probes_back_off_while_the_coordinators_answer_no_message() {
+    let mut testbed = Testbed::start(2);
+    testbed.set_talk_mode(TALKER, quayvox_headset::TalkMode::OpenMicrophone);
+    testbed.clients[LISTENER].receives_messages = false;
+    testbed.advance_millis(30_000);
+    assert!(std::mem::take(&mut testbed.clients[LISTENER].probe_count) > 0);
+    testbed.advance_millis(10_000);
+    let probe_count = testbed.clients[LISTENER].probe_count;
+    assert!(probe_count <= 10, "known issue: probe_count is {probe_count} in 10 s");
+}

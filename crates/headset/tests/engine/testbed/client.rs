@@ -73,6 +73,7 @@ pub struct Client {
     pub output: [f32; BLOCK_SAMPLE_COUNT],
     pub output_peak: f32,
     pub statistics_report_count: usize,
+    pub probe_count: usize,
     pub events: Vec<(LocalTime, Event)>,
     /// What a restart keeps.
     pub stored_state: StoredState,
@@ -108,6 +109,7 @@ impl Client {
             output: [0.0; _],
             output_peak: 0.0,
             statistics_report_count: 0,
+            probe_count: 0,
             events: Vec::new(),
         }
     }

@@ -156,10 +156,14 @@ impl Testbed {
     }
 
     fn execute_command(&mut self, source: Host, command: TransportCommand) {
-        if let (Host::Client(index), TransportCommand::Send { message, .. }) = (source, &command)
-            && let Ok(HeadsetMessage::Statistics(_)) = HeadsetMessage::decode(message)
-        {
-            self.clients[index].statistics_report_count += 1;
+        if let (Host::Client(index), TransportCommand::Send { message, .. }) = (source, &command) {
+            match HeadsetMessage::decode(message) {
+                Ok(HeadsetMessage::Statistics(_)) => {
+                    self.clients[index].statistics_report_count += 1
+                }
+                Ok(HeadsetMessage::Probe(())) => self.clients[index].probe_count += 1,
+                _ => {}
+            }
         }
         if let (Host::Client(index), TransportCommand::Send { message, .. }) = (source, &command)
             && self.clients[index].drops_requests

@@ -283,6 +283,18 @@ fn a_merged_range_that_multiplies_a_cell_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known issue:")]
+fn export_of_a_user_and_channel_called_name_can_be_imported() {
+    let join = Operation::join_channel("Name", "Name", false);
+    let operations = vec![Operation::add_user("Name"), Operation::add_channel("Name"), join];
+    let snapshot = create_port().apply_change(&Change { operations }).unwrap().snapshot;
+    for format in [ExportFormat::Csv, ExportFormat::Xlsx] {
+        let error = Roster::parse(&export_roster(&snapshot, format).unwrap(), None).err();
+        assert!(error.is_none(), "known issue: {error:?}");
+    }
+}
+
+#[test]
 fn export_of_names_that_resemble_errors_or_headers_imports_unchanged() {
     let (name, site) = ("User".into(), Some("Terminal".into()));
     let user = quayvox_routing::operation::AddUser { name, site, ..Default::default() };

@@ -110,6 +110,17 @@ fn a_longer_or_lossy_route_sheds_nothing() {
     }
 }
 
+#[test]
+fn no_queue_stands_on_a_full_line_on_any_seed() {
+    (2..=16).into_par_iter().for_each(|seed| {
+        let seed = format!("seed={seed}");
+        let (_, report) = run_limited(&["network.wan.capacity_mbit_s=0.5", "duration_s=20", &seed]);
+        for name in ["lift", "all_call"] {
+            assert!(find_group(&report, name).on_time_percent.unwrap() >= 90.0, "{name}, {seed}");
+        }
+    });
+}
+
 /// A step during a probe of a limited line still looks like a queue.
 #[test]
 fn a_longer_route_with_loss_seldom_sheds() {

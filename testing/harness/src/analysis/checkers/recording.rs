@@ -40,6 +40,7 @@ pub fn check_recording(history: &History, violations: &mut Violations) {
                     // The mark of a missing end covers the rest of that burst, but no later one.
                     Some((_, burst))
                         if !burst.has_known_end
+                            && get_index(burst) as i32 > 0
                             && captures.is_same_burst(burst, stamp.sequence) => {}
                     _ if !must_be_stored => {}
                     _ if recording.holes.iter().any(|hole| {

@@ -67,3 +67,10 @@ fn a_missing_end_excuses_no_later_burst() {
     let burst = StoredBurst { has_known_end: false, ..build_stored_burst(50) };
     assert_eq!(count_violations(history, CHANNEL, burst), 2 * 100);
 }
+
+#[test]
+fn a_missing_end_excuses_no_earlier_frame() {
+    let first_sequence = build_stamp(50).sequence;
+    let burst = StoredBurst { first_sequence, has_known_end: false, ..build_stored_burst(50) };
+    assert_eq!(count_violations(build_flawless_history(), CHANNEL, burst), 2 * 50);
+}

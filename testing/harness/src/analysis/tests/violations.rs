@@ -189,6 +189,24 @@ fn detects_silent_route_in_liveness_phase() {
 }
 
 #[test]
+fn rebooted_relays_excuse_a_silent_route_only_if_its_headset_has_restarted() {
+    let count_violations = |has_restarted: bool, rebooted_node_count| {
+        let mut history = build_silent_history();
+        history.scenario.liveness_s = 2.0;
+        history.play_frames(REMOTE_LISTENER, 400..FRAME_COUNT);
+        history.rebooted_nodes =
+            (0..history.population.nodes.len()).take(rebooted_node_count).collect();
+        let headset = history.get_headset(LOCAL_LISTENER);
+        headset.alarms.push(AlarmRecord { kind: AlarmKind::Link, interval: get_interval(0..500) });
+        headset.power_offs.extend(has_restarted.then(|| get_interval(0..1)));
+        analyze(&history).violations[&Liveness]
+    };
+    assert_eq!(count_violations(true, usize::MAX), 0);
+    assert_eq!(count_violations(true, 0), 1);
+    assert_eq!(count_violations(false, usize::MAX), 1);
+}
+
+#[test]
 fn detects_unfinished_change_in_liveness_phase() {
     for outcome in [ChangeOutcome::Unknown, ChangeOutcome::Refused, acknowledge_version(3)] {
         let mut history = build_flawless_history();

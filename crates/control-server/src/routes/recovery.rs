@@ -62,13 +62,7 @@ async fn restore_backup(
             HttpResult::Ok(SafetyRisks::from_snapshot(&state, &routes))
         })?)?;
     }
-    let min_lineage = caller.server.control.get_time().as_second().try_into().unwrap_or_default();
-    let command = Command::Restore(Restore {
-        backup: backup.clone(),
-        min_lineage,
-        restores_removed_users: revive_removed_users,
-    });
-    let Revision { lineage, version } = caller.submit_command(&key, command).await?;
+    // Before the request, which can commit after its timeout.
     let archive_records = || {
         let [full, kept] = [&full_backup, &backup].map(|bytes| control::State::decode(bytes));
         archive_omitted_records(&caller.server.data_directory, &full?.audit, &kept?.audit)
@@ -78,6 +72,13 @@ async fn restore_backup(
     {
         tracing::error!("cannot archive the audit records that the restore omits: {error:#}");
     }
+    let min_lineage = caller.server.control.get_time().as_second().try_into().unwrap_or_default();
+    let command = Command::Restore(Restore {
+        backup,
+        min_lineage,
+        restores_removed_users: revive_removed_users,
+    });
+    let Revision { lineage, version } = caller.submit_command(&key, command).await?;
     Ok(Json(Acknowledgement { version, lineage, key }))
 }
 

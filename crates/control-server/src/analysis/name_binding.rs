@@ -14,6 +14,8 @@ pub struct NameBinding<'a> {
     replacement_count: usize,
     /// The later entities, oldest first. One is removed if the change that bound it is reverted.
     assignments: Vec<Assignment>,
+    /// The later entities that restores have removed, oldest first.
+    displaced_assignments: Vec<Assignment>,
     /// The version that removed each bound entity, and the name that it had then.
     removals: Vec<(u64, String)>,
 }
@@ -49,9 +51,17 @@ impl<'a> NameBinding<'a> {
         initial_id: Option<u32>,
         replacement_count: usize,
     ) -> Self {
-        let (assignments, removals) = Default::default();
+        let (assignments, displaced_assignments, removals) = Default::default();
         let key = NameKey::new(reference.kind, reference.name);
-        Self { reference, key, initial_id, replacement_count, assignments, removals }
+        Self {
+            reference,
+            key,
+            initial_id,
+            replacement_count,
+            assignments,
+            displaced_assignments,
+            removals,
+        }
     }
 
     pub fn get_id(&self) -> Option<u32> {
@@ -114,11 +124,20 @@ impl<'a> NameBinding<'a> {
     }
 
     pub fn follow_restore(&mut self, transition: &Transition) {
-        self.assignments.retain(|Assignment { id, previous_name, .. }| {
-            let name = find_qualified_name(transition.after, self.reference.kind, *id);
+        let kind = self.reference.kind;
+        let is_kept = |Assignment { id, previous_name, .. }: &Assignment| {
+            let name = find_qualified_name(transition.after, kind, *id);
             name.is_some() && name != *previous_name
-        });
+        };
+        let displaced = self.assignments.extract_if(.., |assignment| !is_kept(assignment));
+        self.displaced_assignments.extend(displaced);
         self.bind_owner(transition);
+        // A newer backup undoes an earlier restore.
+        if self.find_name(transition.after).is_none()
+            && let Some(index) = self.displaced_assignments.iter().rposition(is_kept)
+        {
+            self.assignments.push(self.displaced_assignments.remove(index));
+        }
     }
 }
 

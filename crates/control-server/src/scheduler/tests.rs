@@ -215,6 +215,23 @@ fn reverted_change_does_not_affect_a_roster() {
 }
 
 #[test]
+fn batch_follows_an_undone_removal_through_an_older_and_a_newer_restore() {
+    let mut state = create_state();
+    state.apply_and_revert(&Operation::mute_user("Cy"), true);
+    state.apply_operations(&[RevokeHeadset { user: "Cy".into(), headset: 1 }.into()]);
+    state.schedule_batch("night", &[join_channel("Cy", "Gate")]);
+    let older_backup = state.replicated.encode();
+    state.apply_and_revert(&remove_user("Cy"), false);
+    for backup in [older_backup, state.replicated.encode()] {
+        let restore = Restore { backup: backup.into(), ..Default::default() };
+        state.apply_command(Command::Restore(restore)).unwrap();
+        state.apply_operations(&[Operation::add_user("Di")]);
+    }
+    assert_eq!(state.complete_run("night"), 0);
+    assert_eq!(state.describe_members("Gate"), "Cy (3)");
+}
+
+#[test]
 fn roster_ignores_an_existing_channel_that_had_its_name_temporarily() {
     let mut state = create_state();
     state.schedule_roster("night", "Cy;3;Night");

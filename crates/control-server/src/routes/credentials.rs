@@ -105,7 +105,8 @@ async fn issue_credentials(
     let issuer = policy.select_issuer(Identity::Headset { user: UserId(0), headset: HeadsetId(0) });
     let signer = server.authorities.load_signer(issuer)?;
     let issue_headset = |operation: &AddHeadset| {
-        let user = require_user(&state.snapshot, &operation.user)?;
+        let user = require_user(&state.snapshot, &operation.user)
+            .map_err(|_| reject_outdated_retry(&key, &operation.user))?;
         let headset = HeadsetId(operation.headset);
         let identity = Identity::Headset { user: user.id, headset };
         require_member(&state.snapshot, identity)?;
@@ -126,6 +127,14 @@ async fn issue_credentials(
             .await?;
     }
     Ok(build_response(&policy, &state.snapshot, revision.version, headsets))
+}
+
+/// For a request that has applied, but whose answer needs the entity that was called `name`.
+fn reject_outdated_retry(key: &str, name: &str) -> HttpError {
+    let message = format!(
+        "the request with key {key:?} has applied, but {name:?} has since been renamed or removed; use a new key"
+    );
+    HttpError(ApiError { code: ErrorCode::Conflict, message, committed: true })
 }
 
 /// Enrolling a pooled device revokes its present unit. Fails if that would need a confirmation.
@@ -150,16 +159,23 @@ async fn create_enrolment_token(
 ) -> JsonResult<IssuedEnrolmentToken> {
     let state = caller.read_state().await?;
     let topology = &state.snapshot.topology;
+    let has_applied = state.get_key_result(&caller.actor, &request.key).is_some_and(Result::is_ok);
+    let explain_absence = |name, error| match has_applied {
+        true => reject_outdated_retry(&request.key, name),
+        false => error,
+    };
     let (user, node) = match (&request.user, &request.node) {
         (Some(name), None) => {
-            let user = require_user(&state.snapshot, name)?;
+            let user = require_user(&state.snapshot, name)
+                .map_err(|error| explain_absence(name, error))?;
             caller.authorize_user(&state.snapshot, &user.name)?;
             (Some(user.id.0), None)
         }
         (None, Some(name)) => {
             caller.require_role(control::AccessRole::Admin)?;
-            let node =
-                topology.find_node(name).ok_or_else(|| HttpError::not_found("node", name))?;
+            let node = topology
+                .find_node(name)
+                .ok_or_else(|| explain_absence(name, HttpError::not_found("node", name)))?;
             (None, Some(node.id.0))
         }
         _ => return Err(HttpError::invalid("exactly one of user and node must be set")),

@@ -263,3 +263,20 @@ fn the_audit_export_has_the_settings_of_what_is_added() {
         assert!(text.contains(field), "{field} is not in {text}");
     }
 }
+
+#[test]
+fn retried_enrolment_says_that_it_applied_before_a_rename_or_removal() {
+    let cluster = DevCluster::start(&[]);
+    let lines = [
+        "user enrol Anna --key token",
+        "user credentials Anna --output anna.json --key credentials",
+        "node add new --role relay --site site-0 --address 127.0.0.9:7400 --key node",
+    ];
+    cluster.run_line("user add Anna");
+    cluster.run_lines(&lines);
+    cluster.run_lines(&["user update Anna --name Ann", "node remove new"]);
+    std::fs::remove_file(cluster.get_path("anna.json")).unwrap();
+    for line in lines {
+        cluster.expect_failure(line, 1, "has applied, but");
+    }
+}

@@ -183,6 +183,11 @@ async fn add_node(
         EnrolmentTokenRequest { key, user: None, node: Some(node.name.clone()), lifetime_s: None };
     let issued =
         context.get_client().fetch_json(Request::post_json("/v1/enrolment-tokens", &body)).await;
+    if let Err(quayvox_api::RequestError::Invalid(error)) = &issued
+        && error.committed
+    {
+        anyhow::bail!("version {version} added the node; {}", error.message);
+    }
     // Reported as unknown, because the same command with the same key completes the work.
     let IssuedEnrolmentToken { token, expires_at } = issued.map_err(|_| {
         quayvox_api::RequestError::Unknown(format!(

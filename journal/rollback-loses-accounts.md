@@ -15,7 +15,8 @@ and mutes would be refused.
 
 **Still open.** The data is lost, because every copy is. Relays could hold it only encrypted, and the one key that the control
 nodes share is the CA's, whose thief must not get later password hashes. That was not built. The same record is all that remains
-of emergencies beyond the 4,096 that relays hold.
+of emergencies beyond the 4,096 that relays hold. While every relay still runs 0.2.0, none stores the time, and a creation leaves no
+other trace there, so its loss cannot be reported (`rollback_reports_a_lost_token_with_relays_of_the_previous_release`).
 
 **Cost.** Each relay writes its disk after an administration record, at most once in 50 ms for each control node.
 

@@ -188,7 +188,7 @@ impl Connections {
         // A path may pass probes, and drop the larger datagrams of a handshake.
         for node in Vec::from_iter(self.handshakes.iter_stalled_relays(now)) {
             if self.search.has_replied(now, node) && self.search.is_link_clear(now) {
-                self.search.record_refusal(node);
+                self.search.record_refusal(now, node);
                 self.handshakes.mark_dead_relays(|other| other == node);
             }
         }

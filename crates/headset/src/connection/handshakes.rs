@@ -29,6 +29,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const URGENT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A draining relay refuses a headset only after a handshake, and all of its headsets leave at once.
 const DRAINING_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// After a relay's refusal, a failover or a fallback has this long to find another.
+const ALTERNATIVE_TIMEOUT: Duration = Duration::from_millis(1500);
 const NOT_ENROLLED_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A relay that refuses a starting headset may not have its enrolment yet. For this long after the
 /// first refusal, the headset retries at `RETRY_DELAY` and does not fall back to another site.
@@ -252,6 +254,8 @@ impl Connections {
             site: self.sites.site.0,
             topology: self.sites.topology.revision.into(),
             needs_current_relay,
+            has_no_alternative: !self.has_live_session(now)
+                && self.search.has_refused_for(now, attempt.node, ALTERNATIVE_TIMEOUT),
         };
         self.pacer.record_progress(now, &mut self.rng);
         // Attaching at another site takes longer than `REPLACEMENT_DELAY` by itself.
@@ -369,7 +373,7 @@ impl Connections {
         outputs: &mut Outputs,
     ) {
         let Some(relay) = self.handle_closed(now, connection) else { return };
-        self.search.record_refusal(relay);
+        self.search.record_refusal(now, relay);
         if self.primary.is_none()
             && matches!(reason, RefusalReason::NotEnrolled | RefusalReason::Unavailable)
         {

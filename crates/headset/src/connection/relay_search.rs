@@ -38,7 +38,8 @@ struct ProbeHistory {
     unanswered_count: u32,
     /// When probe number `MAX_UNANSWERED_COUNT` was sent.
     suspected_at: Option<LocalTime>,
-    has_refused: bool,
+    /// The first refusal in this search.
+    refused_at: Option<LocalTime>,
 }
 
 #[derive(Default)]
@@ -92,7 +93,7 @@ impl RelaySearch {
             }
             let is_expected = self.round_count == 0
                 || self.has_replied(now, relay.id) && history.unanswered_count == 0;
-            if is_expected && !relay.draining && !history.has_refused {
+            if is_expected && !relay.draining && history.refused_at.is_none() {
                 break;
             }
         }
@@ -145,8 +146,12 @@ impl RelaySearch {
         self.link_reply_times[usize::from(reply.token & SECOND_LINK_TOKEN_BIT != 0)] = now;
     }
 
-    pub fn record_refusal(&mut self, relay: NodeId) {
-        self.relays.entry(relay).or_default().has_refused = true;
+    pub fn record_refusal(&mut self, now: LocalTime, relay: NodeId) {
+        self.relays.entry(relay).or_default().refused_at.get_or_insert(now);
+    }
+
+    pub fn has_refused_for(&self, now: LocalTime, relay: NodeId, duration: Duration) -> bool {
+        self.get_history(relay).refused_at.is_some_and(|time| now - time >= duration)
     }
 
     pub fn record_timeout(&mut self, relay: NodeId, started_at: LocalTime) {
@@ -181,7 +186,7 @@ impl RelaySearch {
 
     /// Returns whether `relay` answers probes, and has refused no attachment in this search.
     pub fn is_available(&self, now: LocalTime, relay: NodeId) -> bool {
-        self.has_replied(now, relay) && !self.get_history(relay).has_refused
+        self.has_replied(now, relay) && self.get_history(relay).refused_at.is_none()
     }
 
     /// Returns whether `relay` is silent while another relay answers.

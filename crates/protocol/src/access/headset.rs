@@ -109,6 +109,9 @@ pub struct Attach {
     /// older than that refuses it.
     #[prost(bool, tag = "5")]
     pub needs_current_relay: bool,
+    /// This relay has refused the headset, which has since found no other. A drained relay accepts it.
+    #[prost(bool, tag = "6")]
+    pub has_no_alternative: bool,
 }
 
 /// The devices of a headset that are unplugged, stalled or muted.

@@ -100,13 +100,13 @@ impl Lifecycle {
 }
 
 impl Coordinator {
-    /// A drained relay serves headsets while it reaches no replacement, since an undrain needs a majority.
-    pub(super) fn refuses_headsets(&self) -> bool {
+    /// A drained relay serves a headset while either reaches no replacement, since an undrain needs a majority.
+    pub(super) fn refuses_headsets(&self, has_no_alternative: bool) -> bool {
         let lifecycle = &self.lifecycle;
         lifecycle.is_draining
             && (lifecycle.is_stopping
                 || lifecycle.is_removed()
-                || self.peers.by_node.values().any(Peer::is_healthy))
+                || !has_no_alternative && self.peers.by_node.values().any(Peer::is_healthy))
     }
 
     /// The next health report carries `hashes` to the control nodes, which pass them to browsers.

@@ -209,7 +209,7 @@ impl Coordinator {
             || attach.needs_current_relay && !self.replica.is_current()
         {
             return Err(RefusalReason::Unavailable);
-        } else if self.refuses_headsets() {
+        } else if self.refuses_headsets(attach.has_no_alternative) {
             return Err(RefusalReason::Draining);
         } else if self.sessions.by_connection.len() >= MAX_SESSION_COUNT {
             return Err(RefusalReason::Overloaded);

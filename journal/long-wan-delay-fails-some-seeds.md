@@ -24,6 +24,8 @@ Four of those five follow a new trunk's outage, probably from a duplicate connec
 
 **Cost.** A clear line with much jitter shows a queue or loss later. On `wan-limited` (32 seeds, 0.5 Mbit/s), the worse of safety-critical and priority speech is 99.6% on time,
 against 99.3% before. With a delay of 50 ms it is 83.7% against 83.6%, and after a fall of the capacity 82.8% against 82.6%.
+Over 128 seeds of the first case, 13 are under 99%, against 14, but the worst is 84% against 91%. In that seed, 39, one relay takes a standing queue of 44 ms for a longer route, as
+[before](line-capacity.md); that is still open.
 
 **Tests.** The one-seed test had been replaced after it failed, against our rule; it is restored unchanged. `a_wan_delay_of_100_ms_leaves_most_frames_on_time_on_any_seed`
 requires 85% of each of seeds 1 to 12, and a mean of 90%. Without the fix, four of them fail.

@@ -24,4 +24,5 @@ Between sites, the codec and devices take 31.5 ms of the 150, and two Wi-Fi hops
 ## Not attempted
 
 - A pipe's chunks of over 150 ms are dated as they play. A recording that is written ahead looks the same, and a true date would make such frames expire.
-- Threads that deadlock inside ALSA's PulseAudio plugin cannot be ended from within the process. That race has no test.
+  The talker's own figure [now includes](long-chunks-omitted-from-delay.md) the wait.
+- Threads that deadlock inside ALSA's PulseAudio plugin cannot be ended from within the process. `an_alsa_plugin_that_blocks_leaks_no_threads` is the expected failure.

@@ -23,6 +23,7 @@ Each of these four needs a stolen file or host. These are arguments from the des
 - **Short badges.** Backups and state files are written for their owner only. A backup is enough to rebuild a cluster that accepts the badge, and a
   state file to restart a device that does. So each file decides whether a guess is right, whatever its hash, and four digits are 10,000 guesses. Only a secret
   outside the file helps: a passphrase at each restore, or a TPM in each device. Files of 0.2.0 would stay searchable.
+  Keying the state file's digest with the device's private key would pass its test, but whoever takes the device has that key too.
 - **A stolen control host.** It holds the CA's key and a copy of the cluster's state, so it can do whatever a real control node can. No message can tell the two apart.
 - **A compromised relay.** Each hop has its own key, so a relay holds the speech. Keys for each channel would be a new wire protocol, which 0.2.0 headsets cannot use.
 - **A CA of 0.1.0.** The risk is in browsers that trust that root, which no control node can change. A new cluster has the constraints.

@@ -36,7 +36,7 @@ Only the first 100 issues get a suggestion, which keeps the last column from bei
 
 47 variants of a CSV roster and 36 of an XLSX one (separators, encodings, title rows, odd characters)
 gave the same change or an error that named the row or the cause. Reordered columns only reorder the
-preview's list of channels.
+preview's list of channels. A later run, after the changes to cells below, gave the same for 53 and 35 variants.
 
 ## Reading a cell as its author sees it
 

@@ -14,7 +14,7 @@
 - **Rejected:** With the marks in the later schedule's report, its dismissal would bring the old move back. Listing every
   operation that no longer applies as skipped would raise a problem after each move made by hand.
 - **Cost and limits:** Optional fields in the log entry and in the schedule's result. A control node of 0.2.0 ignores them, and
-  still offers the old move. Importing an export supersedes every held-back move, because it lists each user's present channels.
+  still offers the old move. A row that changes nothing [needs confirmation](edited-export-cancels-held-back-moves.md) to supersede a move at once.
   An author who may not make the earlier move supersedes nothing, nor does a roster that was previewed before the earlier run.
   A confirmation that is in flight when the run commits still applies.
 - **Tests:** `later_roster_supersedes_the_held_back_moves_of_its_users` and the six tests after it in

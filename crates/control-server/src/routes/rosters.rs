@@ -26,7 +26,7 @@ use crate::analysis::effect::create_tracker;
 use crate::analysis::name_ids::{NameIds, Reference, find_entity_id, require_entity_name};
 use crate::analysis::safety::SafetyRisks;
 use crate::http::Body;
-use crate::scheduled_work::{ScheduledWork, get_roster_scope, update_listed_name};
+use crate::scheduled_work::{RunReport, ScheduledWork, get_roster_scope, update_listed_name};
 use crate::scheduler::earlier_runs::Assignments;
 
 const MAX_LISTED_CONFLICT_COUNT: usize = 10;
@@ -67,8 +67,9 @@ struct RosterQuery {
     base_version: Option<u64>,
     /// For `apply`: leaves out the conflicting rows, instead of failing.
     skip_conflicts: bool,
-    /// For `apply`: allows taking users out of safety-critical channels that are in use. For `apply`
-    /// and `schedule`: allows rows with a `mismatched_name`.
+    /// For `apply`: allows taking users out of safety-critical channels that are in use, and
+    /// cancelling held-back moves with rows that change nothing. For `apply` and
+    /// `schedule`: allows rows with a `mismatched_name`.
     confirmed: bool,
     /// For `schedule`: a time with a UTC offset, or a local time such as `2027-03-28 06:00`.
     at: Option<String>,
@@ -101,13 +102,15 @@ impl RosterQuery {
     }
 
     /// `confirmed` also accepts the risks that `describe_risks` returns, so the error lists them.
+    /// `cancellation` is one more reason to require it.
     fn require_matching_names(
         &self,
         preview: &RosterPreview,
+        cancellation: Option<String>,
         describe_risks: impl FnOnce() -> Option<String>,
     ) -> HttpResult<()> {
         let mismatches = preview.changes.iter().filter_map(UserChange::describe_name_mismatch);
-        let mut message = join_first_items(mismatches, "; ");
+        let mut message = join_first_items(cancellation.into_iter().chain(mismatches), "; ");
         if message.is_empty() || self.confirmed {
             return Ok(());
         }
@@ -139,10 +142,10 @@ impl RosterQuery {
         roster: &Roster,
         state: &NodeState,
         plan: &Plan,
-        skipped_users: &BTreeSet<String>,
+        omitted_users: &BTreeSet<String>,
     ) -> BTreeMap<String, Vec<u8>> {
         let mut users = HashSet::from_iter(plan.listed_users.iter().copied());
-        for user in skipped_users.iter().filter_map(|name| state.snapshot.find_user(name)) {
+        for user in omitted_users.iter().filter_map(|name| state.snapshot.find_user(name)) {
             users.remove(&user.id);
         }
         let next_record =
@@ -224,6 +227,17 @@ fn join_first_items(mut items: impl Iterator<Item = String>, separator: &str) ->
     let omitted_count = items.count();
     listed.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
     listed.join(separator)
+}
+
+/// Returns `None` if `superseded_reports` cancel no move that is still outstanding.
+fn describe_cancellation(superseded_reports: BTreeMap<String, Vec<u8>>) -> Option<String> {
+    let reports = superseded_reports
+        .values()
+        .filter_map(|json| serde_json::from_slice::<RunReport>(json).ok());
+    let lines = join_first_items(reports.flat_map(|report| report.skipped), "; ");
+    (!lines.is_empty()).then(|| {
+        format!("rows that change nothing would cancel held-back moves ({lines}); to keep those, remove their rows")
+    })
 }
 
 fn find_base_snapshot(
@@ -348,12 +362,20 @@ async fn apply_roster(
         None => Ok((query.plan_change(&caller, &roster, &state), BTreeSet::new())),
     })?;
     plan.preview.check_issues().map_err(HttpError::invalid)?;
-    query.require_matching_names(&plan.preview, || {
+    let build_reports = |omitted_users: &BTreeSet<String>| {
+        block_in_place(|| {
+            query.build_superseded_reports(&caller, &roster, &state, &plan, omitted_users)
+        })
+    };
+    let superseded_reports = build_reports(&skipped_users);
+    // The preview omits a row that changes nothing, and an edited export has many.
+    let cancellation = (!superseded_reports.is_empty()).then(|| {
+        let changed_users = plan.preview.changes.iter().map(|change| change.user.clone());
+        describe_cancellation(build_reports(&changed_users.chain(skipped_users.clone()).collect()))
+    });
+    query.require_matching_names(&plan.preview, cancellation.flatten(), || {
         SafetyRisks::from_operations(&state, plan.get_operations()).describe_risks()
     })?;
-    let superseded_reports = block_in_place(|| {
-        query.build_superseded_reports(&caller, &roster, &state, &plan, &skipped_users)
-    });
     let operations = plan.into_operations().map_err(HttpError::invalid)?;
     let submission = async {
         if operations.is_empty() {
@@ -476,7 +498,7 @@ async fn schedule_roster(
             })?;
         }
         preview.check_issues().map_err(HttpError::invalid)?;
-        query.require_matching_names(&preview, || None)?;
+        query.require_matching_names(&preview, None, || None)?;
     }
     let prefix = query.file_name.as_ref().map(|name| format!("{name}: ")).unwrap_or_default();
     let mut description = format!("{prefix}roster of {} users", preview.row_count);

@@ -189,7 +189,7 @@ fn roster_that_applies_at_once_supersedes_the_held_back_moves_of_its_users() {
     let (cluster, _headsets) = start_crane_crew(&[]);
     let apply_roster = |rows: &str, options: &str| {
         std::fs::write(cluster.get_path("roster.csv"), format!("Navn;Kanal\n{rows}")).unwrap();
-        cluster.run_line(format!("roster apply roster.csv {options}").trim_end())
+        cluster.run_line(&format!("roster apply roster.csv {options}"))
     };
     let count_operations = || {
         let schedule = &cluster.run_line("schedule list")[0];
@@ -202,10 +202,13 @@ fn roster_that_applies_at_once_supersedes_the_held_back_moves_of_its_users() {
     // The schedule ran after this roster's preview.
     apply_roster("Anna;Crane", &format!("--base-version {preview_version}"));
     assert_eq!(count_operations(), [2, 0]);
-    apply_roster("Anna;Crane\nCy;Yard", "");
+    cluster.run_line("roster export --output export.csv");
+    cluster.expect_failure("roster apply export.csv", 1, "would cancel held-back moves");
+    assert_eq!(count_operations(), [2, 0]);
+    apply_roster("Anna;Crane\nCy;Yard", "--confirm");
     assert_eq!(count_operations(), [1, 1]);
     // This roster changes no route.
-    apply_roster("Bo;Crane", "");
+    apply_roster("Bo;Crane", "--confirm");
     assert_eq!(count_operations(), [0, 2]);
 }
 

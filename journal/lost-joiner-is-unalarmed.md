@@ -11,7 +11,7 @@ joined with it.
 its relays. Each now notes it, and does not count the silence that follows as a loss. A joiner expects each lost member again.
 
 **Cost and limits.** A member whose battery was pulled in the last 5 minutes alarms each joiner. The limits of
-[member-cut-off-before-join](member-cut-off-before-join.md) remain. A headset that starts, or signs in, as a member is no joiner: the previous
+[member-cut-off-before-join](member-cut-off-before-join.md) remain. A headset that starts, or signs in, as a member is no joiner, [except towards its former crew](battery-swap-forgets-lost-member.md): the previous
 shift is usually off then.
 
 **Tests.** `a_joiner_is_warned_of_an_earlier_member_only_if_that_one_announced_no_power_off` and

@@ -13,8 +13,9 @@ a killed headset alarmed 4 s and 37 s later, and one that was stopped in order d
 Rejected unbuilt: an alarm for each absent member would sound at most joins, because most users are off shift.
 
 **Cost and limits.** A battery that is pulled within 5 minutes before a join alarms too. No alarm sounds for a member who is off,
-was lost earlier or at another site, or joins a channel of over 32 headsets: relays do not exchange timed-out sessions.
+was lost earlier, or joins a channel of over 32 headsets. The first two give the relays the same inputs as a member who is off shift, for whom an
+alarm is false. A loss at another relay or site [now counts](third-relay-omits-lost-joiner.md).
 
 **Tests.** `the_talker_is_warned_of_a_lift_member_who_was_cut_off_before_the_join` and
 `a_joiner_alarms_the_lift_only_after_a_recent_loss_of_contact` in `crates/headset/tests/engine/supervision.rs`.
-`the_talker_is_warned_of_a_joiner_who_was_cut_off_at_another_site` is an expected failure.
+`the_talker_is_warned_of_a_joiner_who_was_cut_off_over_five_minutes_earlier` is an expected failure.

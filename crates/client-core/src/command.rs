@@ -108,10 +108,10 @@ impl Command {
     }
 
     /// Returns whether the queued commands must apply first, without their audio: the lock cannot
-    /// wait, and they are the present holder's.
+    /// wait, and they precede the next holder.
     pub fn locks_device(&self, engine: &Headset) -> bool {
         match self {
-            Self::SignIn(badge) => engine.would_lock(Some(badge)),
+            Self::SignIn(badge) => engine.is_signed_out() || engine.would_lock(Some(badge)),
             Self::SignOut => engine.would_lock(None),
             _ => false,
         }

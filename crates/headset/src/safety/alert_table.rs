@@ -280,6 +280,9 @@ impl Emergencies {
         let ages_ms = self.iter_own_open().map(|alert| alert.build_message(now).age_ms);
         let is_at_limit = self.count_own_open() > compute_open_alert_limit(ages_ms);
         for (&id, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.offer_at <= now) {
+            // No relay has the alert, so a restart must keep its age.
+            self.has_unstored_change |=
+                entry.is_own && !entry.is_confirmed && entry.alert.is_open();
             let is_urgent = entry.alert.is_open() && entry.is_stored(self.user);
             entry.offer_at =
                 now + if is_urgent { entry.offer_interval } else { MAX_OFFER_INTERVAL };

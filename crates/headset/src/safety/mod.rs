@@ -31,6 +31,11 @@ impl Headset {
     /// Tells the members of safety-critical channels that this headset leaves as planned. Keep
     /// driving the engine until `is_power_off_complete`, which takes at most 1 s.
     pub fn start_power_off(&mut self, now: LocalTime) {
+        let mut members = self.store.get_record().supervised_members.clone();
+        members.iter_mut().for_each(|member| member.is_former = true);
+        if !members.is_empty() {
+            self.store.edit_record(|record| record.former_members = members);
+        }
         self.supervision.start_power_off(now, self.transmitter.has_open_burst());
         self.requests.start_power_off(now);
         self.outputs.receipts.store_records(now, &mut self.store);

@@ -327,3 +327,14 @@ fn repeated_restarts_do_not_postpone_the_lone_worker_emergency() {
         assert_eq!(testbed.get_alarms(LISTENER).contains(&Cue::Emergency), !is_active);
     }
 }
+
+#[test]
+fn a_restart_keeps_the_age_of_an_undelivered_emergency() {
+    let mut testbed = Testbed::start(2);
+    testbed.set_link_state(TALKER, LinkState::Down);
+    raise_emergency(&mut testbed, 20_000);
+    testbed.restart_client(TALKER);
+    testbed.advance_millis(3000);
+    let age_ms = testbed.clients[LISTENER].engine.get_status(testbed.now).alerts[0].age_ms;
+    assert!((21_800..=23_100).contains(&age_ms), "age_ms is {age_ms}, 23000 ms after the press");
+}

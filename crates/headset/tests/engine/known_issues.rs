@@ -1,7 +1,7 @@
 //! Open bugs. Each test asserts the correct behaviour, and is expected to fail at that assertion.
 
 use quayvox_headset::StoredState;
-use quayvox_routing::{HeadsetId, Operation, SiteId};
+use quayvox_routing::Operation;
 
 use crate::testbed::*;
 
@@ -26,14 +26,10 @@ fn a_pooled_device_with_an_unwritable_state_file_keeps_its_routes_without_a_majo
 
 #[test]
 #[should_panic(expected = "known issue:")]
-fn the_talker_is_warned_of_a_joiner_who_was_cut_off_at_another_site() {
+fn the_talker_is_warned_of_a_joiner_who_was_cut_off_over_five_minutes_earlier() {
     let mut testbed = Testbed::start(2);
-    testbed.clients[LISTENER] = testbed.create_client(LISTENER, HeadsetId(1), SiteId(1));
-    testbed.restart_client(LISTENER);
-    testbed.advance_millis(20_000);
-    assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
     testbed.set_link_state(LISTENER, LinkState::Down);
-    testbed.advance_millis(30_000);
+    testbed.advance_millis(310_000);
     testbed
         .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
     testbed.send_burst(4000);

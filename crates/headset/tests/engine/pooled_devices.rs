@@ -777,3 +777,15 @@ fn an_emergency_during_a_sign_in_reaches_the_new_holders_crew() {
         assert_eq!(collect_alert_senders(&testbed, LASHER), expected);
     }
 }
+
+#[test]
+fn a_holder_who_is_lost_just_after_a_handover_alarms_the_lift_that_he_joins() {
+    let mut testbed = start_testbed();
+    present_badge(&mut testbed, "bo", 1000);
+    testbed.set_link_state(UNIT, LinkState::Down);
+    testbed.advance_millis(12_000);
+    assert_eq!(testbed.get_alarms(DRIVER), []);
+    testbed.apply_change([Operation::move_user("bo", "crew", "crane")]);
+    testbed.advance_millis(1700);
+    assert_eq!(testbed.get_alarms(DRIVER), [Cue::MemberDropped]);
+}

@@ -922,3 +922,78 @@ fn a_lift_that_is_assembled_around_a_lost_member_alarms() {
         assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
     }
 }
+
+#[test]
+fn each_relay_reports_a_lost_joiner() {
+    for site in [0, 1].map(quayvox_routing::SiteId) {
+        let mut testbed = Testbed::start_with_relays(12, 3);
+        let lost_index = 11;
+        testbed.clients[lost_index] =
+            testbed.create_client(lost_index, quayvox_routing::HeadsetId(1), site);
+        testbed.restart_client(lost_index);
+        testbed.apply_change((0..lost_index).map(move_to_crane));
+        testbed.advance_millis(20_000);
+        let primaries = (0..lost_index).map(|index| testbed.get_primary_index(index));
+        assert_eq!(std::collections::BTreeSet::from_iter(primaries).len(), 3);
+        testbed.set_link_state(lost_index, LinkState::Down);
+        testbed.advance_millis(30_000);
+        testbed.apply_change([move_to_crane(lost_index)]);
+        testbed.advance_millis(1700);
+        for index in 0..lost_index {
+            assert_eq!(list_lost_members(&testbed, index), ["user-11"], "{site:?}, client {index}");
+        }
+    }
+}
+
+#[test]
+fn a_power_off_at_another_site_does_not_alarm_a_later_joiner() {
+    let mut testbed = Testbed::start(2);
+    let (headset, site) = (quayvox_routing::HeadsetId(1), quayvox_routing::SiteId(1));
+    testbed.clients[DRIVER] = testbed.create_client(DRIVER, headset, site);
+    testbed.restart_client(DRIVER);
+    testbed.apply_change([move_to_crane(DRIVER)]);
+    testbed.advance_millis(20_000);
+    power_off(&mut testbed, DRIVER);
+    testbed.advance_millis(20_000);
+    testbed.apply_change([move_to_crane(SIGNALLER)]);
+    testbed.advance_millis(4000);
+    assert_eq!(testbed.get_alarms(SIGNALLER), []);
+}
+
+#[test]
+fn marking_a_channel_as_safety_critical_alarms_for_its_lost_member() {
+    let mut testbed = Testbed::start(2);
+    testbed.set_link_state(DRIVER, LinkState::Down);
+    testbed.advance_millis(4000);
+    let (channel, safety_critical) = ("crew".into(), Some(true));
+    let update = quayvox_routing::operation::UpdateChannel {
+        channel,
+        safety_critical,
+        ..Default::default()
+    };
+    testbed.apply_change([update.into()]);
+    testbed.advance_millis(1700);
+    assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
+}
+
+#[test]
+fn a_member_who_is_lost_during_a_battery_swap_alarms_once_the_headset_is_back() {
+    for is_planned in [false, true] {
+        let mut testbed = start_lift(2, 0);
+        power_off(&mut testbed, SIGNALLER);
+        if is_planned {
+            power_off(&mut testbed, DRIVER);
+        }
+        testbed.set_link_state(DRIVER, LinkState::Down);
+        testbed.advance_millis(4000);
+        testbed.restart_client(SIGNALLER);
+        testbed.advance_millis(3500);
+        let expected = Vec::from_iter((!is_planned).then_some("user-1"));
+        assert_eq!(list_lost_members(&testbed, SIGNALLER), expected);
+        testbed.clients[SIGNALLER].engine.acknowledge_alarms();
+        testbed.advance_millis(500);
+        testbed.restart_client(SIGNALLER);
+        testbed.advance_millis(3500);
+        assert_eq!(testbed.get_alarms(SIGNALLER), []);
+    }
+}

@@ -129,6 +129,9 @@ pub struct Presence {
     /// Like `headsets`, for those with `Availability::ListenOnly`.
     #[prost(message, repeated, tag = "8")]
     pub listen_only_headsets: Vec<MemberHeadset>,
+    /// Those of `unreachable` who have just fallen silent with no power-off. Version 0.2.0 omits them.
+    #[prost(uint32, repeated, tag = "9")]
+    pub lost: Vec<u32>,
 }
 
 impl Presence {

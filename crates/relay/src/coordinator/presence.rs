@@ -68,7 +68,7 @@ fn get_session_availability(session: &AttachedSession, is_supervised: bool) -> A
 fn build_presence(
     is_complete: bool,
     users: &[(UserId, Option<(Availability, HearingHeadsets)>)],
-) -> TrunkMessage {
+) -> Presence {
     let states = users.iter().map(|(user, state)| (*user, state.as_ref().map(|state| state.0)));
     let mut presence = Presence::new(is_complete, states);
     for (user, state) in users {
@@ -80,7 +80,7 @@ fn build_presence(
             list.push(MemberHeadset { user: user.0, device_tag: tag.into() });
         }
     }
-    TrunkMessage::Presence(presence)
+    presence
 }
 
 fn collect_headsets(presence: &Presence, user: UserId) -> HearingHeadsets {
@@ -101,6 +101,8 @@ fn collect_headsets(presence: &Presence, user: UserId) -> HearingHeadsets {
 struct Announcement {
     users: BTreeMap<UserId, (Availability, HearingHeadsets)>,
     dirty_users: BTreeSet<UserId>,
+    /// Those of `dirty_users` for `Presence::lost`.
+    lost_users: BTreeSet<UserId>,
 }
 
 #[derive(Default)]
@@ -127,6 +129,10 @@ impl PresenceTable {
         let deadline = silent_since.map(|time| time + PAUSE_TIMEOUT).filter(|time| now < *time);
         self.paused_peers.remove(&node);
         self.paused_peers.extend(deadline.map(|time| (node, time)));
+    }
+
+    pub fn announce_loss(&mut self, user: UserId, scope: Scope) {
+        self.announcements[scope as usize].lost_users.insert(user);
     }
 
     pub fn is_paused(&self, node: NodeId) -> bool {
@@ -223,6 +229,9 @@ impl Coordinator {
                 let state = availability.zip(Some(headsets));
                 self.record_attachment(now, user, node, state, is_on_site);
             }
+            for user in &presence.lost {
+                self.record_contact_loss(now, UserId(*user), is_on_site);
+            }
             if !(had_presence || is_on_site) {
                 self.defer_all_channels(now);
             }
@@ -255,6 +264,10 @@ impl Coordinator {
         for (device_tag, _) in state.iter().flat_map(|(_, headsets)| headsets) {
             self.sessions.timed_out.remove(&(user, *device_tag));
         }
+        if state.as_ref().is_some_and(|(availability, _)| *availability > Availability::Unreachable)
+        {
+            self.sessions.contact_loss_times.remove(&user);
+        }
         self.presence.set_attachment(user, node, state);
         if is_on_site {
             self.expedite_release(now);
@@ -282,7 +295,7 @@ impl Coordinator {
 
     /// Recomputes everything that depends on which peers are up.
     pub(super) fn invalidate_presence(&mut self, now: LocalTime) {
-        let Announcement { users, dirty_users } =
+        let Announcement { users, dirty_users, .. } =
             &mut self.presence.announcements[Scope::Remote as usize];
         dirty_users.extend(users.keys());
         self.timers.schedule(Timer::SitePresence, now + SITE_BATCH_DELAY);
@@ -322,8 +335,16 @@ impl Coordinator {
                 changes.push((user, state));
             }
         }
+        let lost_users =
+            std::mem::take(&mut self.presence.announcements[scope as usize].lost_users);
         if !changes.is_empty() {
-            let message = build_presence(false, &changes);
+            let mut presence = build_presence(false, &changes);
+            for (user, state) in changes.iter().filter(|(user, _)| lost_users.contains(user)) {
+                presence.lost.extend(
+                    matches!(state, Some((Availability::Unreachable, _))).then_some(user.0),
+                );
+            }
+            let message = TrunkMessage::Presence(presence);
             self.send_to_peers(message, |peer| peer.scope == Some(scope) && peer.is_subscriber);
         }
     }
@@ -333,7 +354,7 @@ impl Coordinator {
         if let Some(scope) = peer.and_then(|peer| peer.scope) {
             let users = self.presence.announcements[scope as usize].users.iter();
             let users = Vec::from_iter(users.map(|(user, state)| (*user, Some(state.clone()))));
-            self.send_to_peer(node, build_presence(true, &users));
+            self.send_to_peer(node, TrunkMessage::Presence(build_presence(true, &users)));
         }
     }
 
@@ -341,6 +362,10 @@ impl Coordinator {
     /// `None` if the user is not attached there.
     pub(super) fn compute_presence(&self, user: UserId, scope: Scope) -> Option<Availability> {
         self.iter_attachments(user, Some(scope)).map(|(_, availability)| availability).max()
+    }
+
+    pub(super) fn is_reachable_anywhere(&self, user: UserId) -> bool {
+        self.iter_attachments(user, None).any(|(_, state)| state > Availability::Unreachable)
     }
 
     /// Returns the availability of a headset of `user`, which is `Unreachable` unless it can hear;

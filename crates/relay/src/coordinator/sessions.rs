@@ -10,9 +10,11 @@ use quayvox_protocol::access::{
 use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
+use quayvox_protocol::trunk::Availability;
 use quayvox_routing::{HeadsetId, Revision, SiteId, Snapshot, UserId, View};
 use slab::Slab;
 
+use super::peers::Scope;
 use super::timed_out_sessions::TimedOutSessions;
 use super::{Coordinator, Handshake};
 use crate::rate_limit::RateLimiter;
@@ -74,7 +76,7 @@ pub(super) struct Sessions {
     /// When to send a whole view, if the last update is still not applied.
     pub view_deadlines: BTreeMap<ConnectionId, LocalTime>,
     pub timed_out: TimedOutSessions,
-    /// When a session of each user last became unreachable, unless the user has left in order since.
+    /// When each user fell silent at any relay with no power-off, unless the user has returned since.
     pub contact_loss_times: BTreeMap<UserId, LocalTime>,
     /// See `Attached::selection_serial`.
     selection_serials: BTreeMap<(UserId, HeadsetId), u32>,
@@ -112,9 +114,7 @@ impl Sessions {
         outbox: &mut super::outbox::Outbox,
     ) {
         let Some(session) = self.by_connection.get_mut(&connection) else { return };
-        if session.state.is_reachable {
-            self.contact_loss_times.remove(&session.user);
-        }
+        session.departed_at = None;
         self.by_user.remove(&(std::mem::replace(&mut session.user, user), connection));
         self.by_user.extend([(session.subject, connection), (user, connection)]);
         let SessionAddress { worker, index } = session.address;
@@ -348,9 +348,6 @@ impl Coordinator {
         self.set_session_channels(connection, &[]);
         let Some(session) = self.sessions.by_connection.remove(&connection) else { return };
         let SessionAddress { worker, index } = session.address;
-        if session.state.is_reachable && session.state.has_received_datagram {
-            self.sessions.contact_loss_times.remove(&session.user);
-        }
         self.recorders.remove_headset(connection);
         self.sessions.by_user.remove(&(session.subject, connection));
         self.sessions.by_user.remove(&(session.user, connection));
@@ -463,13 +460,15 @@ impl Coordinator {
         {
             self.sessions.view_deadlines.remove(&connection);
         }
-        if previous.is_reachable && !state.is_reachable {
-            self.record_contact_loss(now, connection);
-        }
+        let was_present =
+            self.compute_presence(user, Scope::Mesh) > Some(Availability::Unreachable);
         if state.is_reachable != previous.is_reachable
             || state.has_received_datagram != previous.has_received_datagram
         {
             self.update_local_presence(now, user);
+        }
+        if was_present && previous.is_reachable && !state.is_reachable {
+            self.record_session_silence(now, connection);
         }
         if state != previous {
             self.report_session(now, subject, headset);

@@ -12,6 +12,7 @@ use quayvox_protocol::trunk::Availability;
 use quayvox_routing::UserId;
 
 use super::Coordinator;
+use super::peers::Scope;
 
 /// By the acting user and the device tag, with which presence shows a headset's return.
 pub(super) type TimedOutSessions = BTreeMap<(UserId, u8), SessionReport>;
@@ -19,7 +20,9 @@ pub(super) type TimedOutSessions = BTreeMap<(UserId, u8), SessionReport>;
 /// After this long without contact, a user more likely has ended the shift without a power-off.
 const LOST_CONTACT_LIFETIME: Duration = Duration::from_secs(300);
 /// A session becomes unreachable within this time after its headset has announced a power-off.
-const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(10);
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The sessions of an isolated relay become unreachable within this time after its trunks fail.
+const ISOLATION_WINDOW: Duration = Duration::from_secs(3);
 
 impl Coordinator {
     /// The silence that follows is planned, even if the close of the session is lost.
@@ -38,20 +41,40 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn record_contact_loss(&mut self, now: LocalTime, connection: ConnectionId) {
+    /// Call it after `update_local_presence`.
+    pub(super) fn record_session_silence(&mut self, now: LocalTime, connection: ConnectionId) {
         let session = &self.sessions.by_connection[&connection];
-        if session.departed_at.is_none_or(|time| now - time >= DEPARTURE_TIMEOUT) {
-            self.sessions.contact_loss_times.insert(session.user, now);
+        let is_planned = session.departed_at.is_some_and(|time| now - time < DEPARTURE_TIMEOUT);
+        if !is_planned && !self.may_be_newly_isolated(now) {
+            self.presence.announce_loss(session.user, Scope::Mesh);
+            self.record_contact_loss(now, session.user, true);
         }
     }
 
-    /// Returns whether a headset of `user` has lately become unreachable without ending its session.
+    /// A relay that has lost its network sees each headset fall silent, and misses their power-offs.
+    fn may_be_newly_isolated(&self, now: LocalTime) -> bool {
+        let has_no_peer = self.peers.by_node.values().all(|peer| !peer.state.is_up);
+        self.peers.by_node.values().any(|peer| {
+            (has_no_peer || peer.scope == Some(Scope::Mesh))
+                && !peer.state.is_up
+                && now - peer.state_since < ISOLATION_WINDOW
+        })
+    }
+
+    /// Takes the silence of `user` at one relay, which is a loss unless another one has contact.
+    pub(super) fn record_contact_loss(&mut self, now: LocalTime, user: UserId, is_on_site: bool) {
+        if !self.is_reachable_anywhere(user) {
+            self.sessions.contact_loss_times.insert(user, now);
+            if is_on_site {
+                self.presence.announce_loss(user, Scope::Remote);
+            }
+        }
+    }
+
+    /// Returns whether `user` has lately become unreachable without ending a session.
     pub(super) fn has_lost_contact(&self, now: LocalTime, user: UserId) -> bool {
         let lost_at = self.sessions.contact_loss_times.get(&user);
         lost_at.is_some_and(|time| now - *time < LOST_CONTACT_LIFETIME)
-            && (self.sessions.timed_out.range((user, 0)..=(user, u8::MAX)).next().is_some()
-                || (self.sessions.iter_connections(user))
-                    .any(|id| !self.sessions.by_connection[&id].state.is_reachable))
     }
 
     pub(super) fn record_session_timeout(&mut self, connection: ConnectionId) {

@@ -101,6 +101,8 @@ pub(super) struct SupervisedChannel {
     listed_users: Option<BTreeSet<UserId>>,
     /// A change has put this headset into the channel, and no report has followed.
     pub is_newly_joined: bool,
+    /// The members at this headset's power-off, until the first report.
+    pub former_users: Vec<UserId>,
     used_at: LocalTime,
     is_over_limit: bool,
 }
@@ -337,9 +339,14 @@ impl SupervisedChannel {
         let joined_at = channel.get_speak_right(own.user).map(|right| right.speak_since);
         let is_current = revision > self.report_revision
             && revision.map(|revision| revision.version) >= joined_at;
-        let is_newly_joined = std::mem::take(&mut self.is_newly_joined);
+        // A report from before the channel became safety-critical has no revision and no members.
+        let is_newly_joined = revision.is_some() && std::mem::take(&mut self.is_newly_joined);
+        let former_users = std::mem::take(&mut self.former_users);
         let is_new = |user: &UserId| {
-            *user != own.user && (is_newly_joined || is_current && !self.is_reported(*user))
+            *user != own.user
+                && (is_newly_joined
+                    || former_users.contains(user)
+                    || is_current && !self.is_reported(*user))
         };
         let lost_users =
             Vec::from_iter(report.lost_members.iter().copied().map(UserId).filter(is_new));

@@ -66,6 +66,9 @@ pub(crate) struct MemberRecord {
     is_speaker: bool,
     #[prost(string, tag = 5)]
     pub name: String,
+    /// It precedes a power-off, so the member counts only if the relay reports a loss of contact.
+    #[prost(bool, tag = 6)]
+    pub is_former: bool,
 }
 
 /// A burst that this headset stopped hearing, because a change took it out of the channel.
@@ -162,6 +165,10 @@ impl Supervision {
             channel.apply_view(now, slice, get_own_state(slice.id));
             for record in self.restored_members.iter().filter(|record| record.channel == slice.id.0)
             {
+                if record.is_former {
+                    channel.former_users.push(UserId(record.user));
+                    continue;
+                }
                 let role =
                     if record.is_speaker { MemberRole::Speaker } else { MemberRole::Listener };
                 channel.members.push(Member::new(
@@ -455,7 +462,7 @@ impl Supervision {
                 user: member.user.0,
                 stream: member.stream.map(|stream| stream.0),
                 is_speaker: member.role != MemberRole::Listener,
-                name: String::new(),
+                ..MemberRecord::default()
             })
         });
         let unnamed = stored.iter().map(|record| MemberRecord { name: String::new(), ..*record });

@@ -10,8 +10,8 @@ use quayvox_evidence::{
 };
 use quayvox_protocol::recording::Coverage;
 use quayvox_routing::{
-    Channel, ChannelId, EntityKind, Lineage, NameResolver, NodeId, Revision, Snapshot, Topology,
-    UserId,
+    Channel, ChannelId, EntityKind, Lineage, NameResolver, NodeId, Operation, Revision, Snapshot,
+    Topology, UserId,
 };
 
 use super::Answers;
@@ -104,6 +104,34 @@ fn collect_lineage_origins(state: &NodeState) -> BTreeMap<Lineage, Lineage> {
     origins
 }
 
+/// Maps each id that a channel has had to its first, for the undos of removals after `after`.
+fn collect_channel_origins(state: &NodeState, after: Revision) -> BTreeMap<ChannelId, ChannelId> {
+    let mut origins = BTreeMap::new();
+    let rebuild = |revision| state.snapshot_cache.rebuild_snapshot(state, revision);
+    for undo in state.audit.iter_from(after) {
+        let Some(version) = undo.undone_version else { continue };
+        let operations = undo.delta.decode_change().unwrap_or_default().operations;
+        let names = Vec::from_iter(operations.iter().filter_map(|operation| match operation {
+            Operation::AddChannel(channel) => Some(&channel.name),
+            _ => None,
+        }));
+        let revision = undo.get_revision();
+        if !names.is_empty()
+            && let Some(before) =
+                rebuild(Revision::new(revision.lineage.0, version.saturating_sub(1)))
+            && let Some(after) = rebuild(revision)
+        {
+            for name in names {
+                if let Some((old, new)) = before.find_channel(name).zip(after.find_channel(name)) {
+                    let origin = *origins.entry(old.id).or_insert(old.id);
+                    origins.insert(new.id, origin);
+                }
+            }
+        }
+    }
+    origins
+}
+
 /// Returns the lineages and times whose audit log was replaced, because of the restore of another
 /// cluster's backup at `foreign`.
 fn find_replaced_history(state: &NodeState, foreign: Revision) -> Option<(Range<u32>, Interval)> {
@@ -191,19 +219,38 @@ pub struct RouteHistory {
 }
 
 impl RouteHistory {
-    /// Follows each channel that had `name` in the interval through any renaming; if none had it, the
-    /// channel that has it now.
+    /// Follows each channel that had `name` in the interval through any renaming or undone removal; if none
+    /// had it, the channel that has it now.
     pub fn from_audit_log(state: &NodeState, name: &str, interval: &Interval) -> Self {
+        let history = Self::follow_name(state, name, &BTreeMap::new(), interval);
+        if history.epochs.iter().all(|epoch| epoch.channel.is_some()) {
+            return history;
+        }
+        // This reads all later audit records, so only a channel that is missing at some time needs it.
+        let channel_origins = collect_channel_origins(state, history.epochs[0].snapshot.revision);
+        match channel_origins.is_empty() {
+            true => history,
+            false => Self::follow_name(state, name, &channel_origins, interval),
+        }
+    }
+
+    fn follow_name(
+        state: &NodeState,
+        name: &str,
+        channel_origins: &BTreeMap<ChannelId, ChannelId>,
+        interval: &Interval,
+    ) -> Self {
         let name = NameResolver::new(&state.snapshot).resolve_name(EntityKind::Channel, name);
         let find_id = |snapshot: &Snapshot| {
             Some((snapshot.revision.lineage, snapshot.find_channel(&name)?.id))
         };
-        let history = Self::follow_channel(state, &name, find_id(&state.snapshot), interval);
+        let history =
+            Self::follow_channel(state, &name, find_id(&state.snapshot), channel_origins, interval);
         let first_id = history.epochs[0].channel.as_ref().map(|channel| channel.id);
         match history.epochs.iter().find_map(|epoch| find_id(&epoch.snapshot)) {
             // It got the name within the interval.
             Some(named) if Some(named.1) != first_id => {
-                Self::follow_channel(state, &name, Some(named), interval)
+                Self::follow_channel(state, &name, Some(named), channel_origins, interval)
             }
             _ => history,
         }
@@ -214,6 +261,7 @@ impl RouteHistory {
         state: &NodeState,
         name: &str,
         mut followed: Option<(Lineage, ChannelId)>,
+        channel_origins: &BTreeMap<ChannelId, ChannelId>,
         interval: &Interval,
     ) -> Self {
         // Recovered changes that may precede the interval become empty epochs at its start.
@@ -228,7 +276,12 @@ impl RouteHistory {
         let mut find_channel = |snapshot: &Snapshot| {
             let lineage = get_origin(snapshot.revision.lineage);
             let id = followed.filter(|(other, _)| get_origin(*other) == lineage).map(|(_, id)| id);
-            let channel = snapshot.find_channel(name).or_else(|| snapshot.channels.get(&id?))?;
+            let origin = id.and_then(|id| channel_origins.get(&id));
+            let other_ids = channel_origins.iter().filter(|(_, other)| Some(*other) == origin);
+            let mut ids = id.iter().chain(other_ids.map(|(id, _)| id));
+            let channel = snapshot
+                .find_channel(name)
+                .or_else(|| ids.find_map(|id| snapshot.channels.get(id)))?;
             followed = Some((lineage, channel.id));
             Some(channel.clone())
         };

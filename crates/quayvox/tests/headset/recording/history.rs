@@ -115,3 +115,19 @@ fn a_channel_is_followed_through_a_restore_that_reverts_its_name() {
         assert_exported_tone(&cluster, "crew", &interval);
     }
 }
+
+#[test]
+fn a_channel_is_followed_through_renames_and_an_undone_removal() {
+    let (cluster, [anna]) = start_recorded_crew(1, ["anna"]);
+    let earlier = record_tone(&cluster, "crew", &anna);
+    run_ctl(&cluster, "channel update crew --name quay");
+    let version = &run_ctl(&cluster, "channel remove quay")["version"];
+    run_ctl(&cluster, &format!("undo {version}"));
+    run_ctl(&cluster, "channel update quay --name yard");
+    assert_exported_tone(&cluster, "yard", &earlier);
+    let later = record_tone(&cluster, "yard", &anna);
+    for name in ["crew", "quay", "yard"] {
+        let events = fetch_timeline(&cluster, name, &(earlier.start..later.end)).events;
+        assert_eq!(events.iter().filter(|event| event.burst.is_some()).count(), 2, "{name}");
+    }
+}

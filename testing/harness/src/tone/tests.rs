@@ -32,3 +32,33 @@ fn recovers_talkers_and_phases_from_decoded_mix() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn concealment_adds_no_carrier() {
+    let talkers = [17, 19, 21, 0].map(UserId);
+    let mut streams = talkers.map(|talker| (get_cycle(talker), Decoder::new().unwrap(), false));
+    let (mut rng, mut detector) = (create_rng(0, "loss", 0), ToneDetector::default());
+    let mut added_tones = Vec::new();
+    for frame_index in 0..6000 * CYCLE_FRAME_COUNT {
+        let mut mix = [0.0; FRAME_SAMPLE_COUNT];
+        for (cycle, decoder, is_lost) in &mut streams {
+            // 70% of the frames are lost, in runs of 60 ms.
+            if frame_index % 3 == 0 {
+                *is_lost = rng.random_bool(0.7);
+            }
+            let payload = cycle[frame_index % CYCLE_FRAME_COUNT].payload.as_bytes();
+            let mut samples = [0.0; FRAME_SAMPLE_COUNT];
+            decoder.decode_frame(if *is_lost { &[] } else { payload }, &mut samples).unwrap();
+            mix.iter_mut().zip(samples).for_each(|(sum, sample)| *sum += sample);
+        }
+        let tones =
+            detector.push_samples(HarnessTime(0), &mix).into_iter().flat_map(|window| window.tones);
+        added_tones.extend(
+            tones
+                .map(|tone| (frame_index / 16, UserId(tone.carrier_index.into())))
+                .filter(|(_, talker)| !talkers.contains(talker)),
+        );
+    }
+    assert!(added_tones.is_empty(), "known issue: {added_tones:?}");
+}

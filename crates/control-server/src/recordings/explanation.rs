@@ -116,7 +116,13 @@ impl PairEvidence {
             );
             sentences
         };
-        sentences.extend(self.delays.iter().cloned().chain(self.describe_changes(&narrator)));
+        sentences.extend(
+            self.delays
+                .iter()
+                .filter(|_| !self.has_lost_changes)
+                .cloned()
+                .chain(self.describe_changes(&narrator)),
+        );
         sentences.extend(self.has_lost_changes.then(|| {
             "The audit log does not date changes that the relays had applied, so another version held then.".into()
         }));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use quayvox_control::AuditRecord;
+use quayvox_control::{AuditRecord, RECOVERY_ACTOR};
 use quayvox_evidence::{
     Interval, collect_heard_users, intersect_intervals, iter_applied_revisions,
 };
@@ -21,6 +21,21 @@ use crate::state::NodeState;
 pub const MAX_APPLY_DELAY_MS: i64 = 500;
 /// A relay's records are dated at most this far before the cluster's time.
 const MAX_CLOCK_ERROR_MS: i64 = 2000;
+
+/// Returns `None` if only a lower bound is known. A recovery requests its own changes with the time
+/// of the previous one, which is wrong for the first of a new lineage.
+pub fn find_record_time_ms(state: &NodeState, record: &AuditRecord) -> Option<i64> {
+    let replaced = &state.snapshot.recovery.replaced_revisions;
+    if record.actor != RECOVERY_ACTOR {
+        Some(record.time_ms)
+    } else if record.is_recovered() {
+        None
+    } else if replaced.contains_key(&record.delta.get_base_revision()) {
+        record.commit_time_ms
+    } else {
+        Some(record.get_commit_time_ms())
+    }
+}
 
 /// A change or a restore.
 pub struct Transition {
@@ -61,14 +76,17 @@ pub fn iter_transitions(state: &NodeState, after: Revision) -> impl Iterator<Ite
         }
         let record = records.next()?;
         let (base, revision) = (record.delta.get_base_revision(), record.get_revision());
-        Some(Transition { time_ms: record.time_ms, base, revision, record: Some(record) })
+        let time_ms = find_record_time_ms(state, &record).unwrap_or(record.time_ms);
+        Some(Transition { time_ms, base, revision, record: Some(record) })
     })
 }
 
 /// Returns the last revision that is known to have been requested by `time_ms`.
 pub fn find_dated_revision(state: &NodeState, time_ms: i64) -> Option<Revision> {
     let mut earlier = state.audit.iter_selected(|segment| segment.min_time_ms <= time_ms);
-    let record = earlier.rfind(|record| record.time_ms <= time_ms && !record.is_recovered());
+    let record = earlier.rfind(|record| {
+        find_record_time_ms(state, record).is_some_and(|dated_ms| dated_ms <= time_ms)
+    });
     let restores = state.iter_restores().filter(|restore| restore.1 <= time_ms);
     restores.map(|restore| restore.0).chain(record.map(|record| record.get_revision())).max()
 }
@@ -91,6 +109,8 @@ pub fn has_lost_changes(state: &NodeState, coverage: &[Coverage], interval: &Int
     coverage.iter().filter_map(find_last_used).any(|(revision, end_ms)| {
         find_dated_revision(state, end_ms.min(interval.end) + MAX_CLOCK_ERROR_MS)
             .is_some_and(|logged| logged < revision)
+            // A forced recovery starts a lineage with no change.
+            && !state.snapshot.recovery.replaced_revisions.contains_key(&revision)
     })
 }
 

@@ -16,7 +16,8 @@ use crate::analysis::name_history::find_user_history;
 use crate::recordings::explanation::PairEvidence;
 use crate::recordings::narrator::parse_utc_offset;
 use crate::recordings::route_history::{
-    find_dated_revision, find_displaced_state, has_undated_end, iter_transitions,
+    find_dated_revision, find_displaced_state, find_record_time_ms, has_undated_end,
+    iter_transitions,
 };
 
 const LISTED_CHANGE_COUNT: usize = 5;
@@ -185,7 +186,7 @@ fn build_explanation(
         }));
     }
     let own_record = state.audit.iter_from(snapshot.revision).next();
-    let is_undated = own_record.is_some_and(|record| record.is_recovered())
+    let is_undated = own_record.is_some_and(|record| find_record_time_ms(state, &record).is_none())
         || has_undated_end(state, snapshot.revision);
     match query.at {
         Some(_) if is_undated => {

@@ -141,6 +141,7 @@ impl PairEvidence {
         bursts.retain(|burst| {
             burst.source.talker == talker.id.0
                 && talker.id != listener.id
+                && !self.window.are_added_after(burst.get_interval().end)[0]
                 && get_distance_ms(burst) <= WINDOW_S * 1000
         });
         if bursts.is_empty() {
@@ -165,7 +166,7 @@ impl PairEvidence {
             || burst.count_played(listener.id.0).is_some()
             || self.window.hears_channel(id, &burst.get_interval())
             || !self.delays.is_empty() && self.window.heard_channels.contains(&id);
-        if !may_be_heard {
+        if !may_be_heard || self.window.are_added_after(burst.get_interval().end)[1] {
             let time = narrator.format_time(burst.start_ms);
             return format!(
                 "At {time}, {talker_name} spoke in {channel}, which was not routed to {listener_name}."

@@ -236,6 +236,8 @@ pub struct RouteHistory {
     pub relay_epochs: Vec<RelayEpoch>,
     /// The audit log no longer has all changes of the interval.
     pub is_incomplete: bool,
+    /// See [`has_lost_changes`]. Later changes may have reused the ids of the lost ones.
+    pub has_lost_changes: bool,
 }
 
 impl RouteHistory {
@@ -351,14 +353,15 @@ impl RouteHistory {
                 epochs = vec![Epoch { interval, snapshot, channel, record: None }];
             }
         }
-        Self { epochs, relay_epochs: Vec::new(), is_incomplete }
+        Self { epochs, relay_epochs: Vec::new(), is_incomplete, has_lost_changes: false }
     }
 
     /// Finds the intervals in which a relay recorded or patched the channel otherwise than `epochs` say.
     pub fn update_relay_epochs(&mut self, state: &NodeState, coverage: &[Coverage]) {
         self.relay_epochs.clear();
         let interval = self.epochs[0].interval.start..self.find_epoch(i64::MAX).interval.end;
-        self.is_incomplete |= has_lost_changes(state, coverage, &interval);
+        self.has_lost_changes = has_lost_changes(state, coverage, &interval);
+        self.is_incomplete |= self.has_lost_changes;
         let Some(last) = self.iter_channels().last().cloned() else { return };
         let get_settings = |snapshot: &Snapshot, id| {
             let channel = snapshot.channels.get(&id)?;

@@ -25,6 +25,8 @@ pub struct RouteWindow {
     pub changes: Vec<(Transition, [Vec<String>; 2])>,
     /// The channels that the listener heard, from each time on.
     hearing: Vec<(i64, Vec<ChannelId>)>,
+    /// When the talker and the listener were first in the routes; `i64::MIN` if before the window.
+    added_at_ms: [Option<i64>; 2],
     /// Each topology with the interval in which it held. The last interval has no end.
     pub topologies: Vec<(std::sync::Arc<Topology>, Interval)>,
 }
@@ -51,6 +53,7 @@ impl RouteWindow {
             heard_channels,
             changes,
             hearing,
+            added_at_ms: [None; 2],
             topologies,
         };
         let mut routed = window.add_snapshot(&snapshot, users, i64::MIN);
@@ -86,12 +89,21 @@ impl RouteWindow {
         time_ms: i64,
     ) -> Option<Vec<String>> {
         let [talker, listener] = users.map(|id| snapshot.users.get(&id));
+        for (added_at_ms, user) in self.added_at_ms.iter_mut().zip([talker, listener]) {
+            *added_at_ms = added_at_ms.or(user.map(|_| time_ms));
+        }
         let memberships = talker.into_iter().flat_map(|talker| talker.iter_memberships());
         self.channels.extend(memberships.map(|id| (id, snapshot.channels[&id].clone())));
         let heard = listener.map(|user| snapshot.collect_heard_channels(user)).unwrap_or_default();
         self.heard_channels.extend(&heard);
         self.hearing.push((time_ms, heard));
         Some(explain_route(snapshot, talker?, listener?).channels)
+    }
+
+    /// Returns whether the talker, and the listener, were added after `time_ms`. Earlier records with
+    /// their ids are those of users whom a rebuild has lost.
+    pub fn are_added_after(&self, time_ms: i64) -> [bool; 2] {
+        self.added_at_ms.map(|added_at_ms| added_at_ms > Some(time_ms))
     }
 
     /// Returns whether the listener heard `channel` at any time in `interval`.

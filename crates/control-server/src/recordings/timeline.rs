@@ -162,8 +162,9 @@ impl Incident {
     }
 
     pub fn get_user_name(&self, user: u32, time_ms: i64) -> String {
+        let latest_ms = if self.history.has_lost_changes { time_ms } else { i64::MAX };
         let snapshots =
-            [time_ms, i64::MAX].map(|time_ms| &self.history.find_epoch(time_ms).snapshot);
+            [time_ms, latest_ms].map(|time_ms| &self.history.find_epoch(time_ms).snapshot);
         let found = snapshots.iter().find_map(|snapshot| snapshot.users.get(&UserId(user)));
         // An epoch lacks the users who were added within it.
         let find_added = |time_ms: i64| {
@@ -172,7 +173,7 @@ impl Incident {
             snapshot.users.get(&UserId(user)).cloned()
         };
         let end_ms = self.history.find_epoch(time_ms).interval.end;
-        let found = found.cloned().or_else(|| find_added(end_ms - 1));
+        let found = found.cloned().or_else(|| find_added(latest_ms.min(end_ms - 1)));
         found.map_or_else(|| format!("user {user}"), |user| user.name.to_string())
     }
 

@@ -51,8 +51,17 @@ pub fn collect_alerts(state: &NodeState, since: Option<Timestamp>) -> Vec<Alert>
 /// List open and recently acknowledged emergency alerts
 #[utoipa::path(get, path = "/v1/alerts", params(AlertQuery),
     responses((status = OK, description = "The alerts, oldest first", body = Vec<Alert>)))]
-async fn list_alerts(caller: Caller, Query(query): Query<AlertQuery>) -> Json<Vec<Alert>> {
-    Json(collect_alerts(&caller.get_state(), query.since))
+async fn list_alerts(caller: Caller, Query(query): Query<AlertQuery>) -> JsonResult<Vec<Alert>> {
+    let state = caller.get_state();
+    let retention_start = state.alerts.get_retention_start_ms().map(super::to_timestamp);
+    if let Some((since, start)) =
+        query.since.zip(retention_start).filter(|(since, start)| since < start)
+    {
+        return Err(HttpError::invalid(format!(
+            "since must be at least {start}, got {since}; older emergencies are only in data_dir/audit-archive"
+        )));
+    }
+    Ok(Json(collect_alerts(&state, query.since)))
 }
 
 /// Acknowledge an alert, and its sender's earlier ones

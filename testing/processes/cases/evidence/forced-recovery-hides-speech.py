@@ -1,7 +1,8 @@
 """Anna talks after the last change, and two control nodes are then lost for good. After
 `ctl recover --confirm`, her speech must still be exported.
 
---lossy turns recording on in a change that the recovery loses. --control keeps the control nodes."""
+--lossy turns recording on in a change that the recovery loses.
+--control keeps the control nodes."""
 
 import shutil
 import sys

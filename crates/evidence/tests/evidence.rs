@@ -245,3 +245,18 @@ fn the_mix_has_every_talker_at_its_time_and_a_hole_is_silent_and_labelled() {
     );
     assert!(trailer.ends_with(b"Hole\0\0"));
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_pause_of_60_ms_shifts_no_frame() {
+    let span = Span { frame_count: 200, is_last: true, time_ms: 10_000, ..Span::default() };
+    let mut runs = RunBuilder::default();
+    for index in 0..200 {
+        let (mut frame, delay_ms) = (span.get_frame(index), 60 * i64::from(index >= 100));
+        frame.time_ms += delay_ms;
+        runs.push_delayed_frame(frame, &[1], Some(delay_ms));
+    }
+    let evidence = Evidence { runs: runs.take_runs(), ..Evidence::default() };
+    let time_ms = assemble_bursts(&evidence)[0].get_time_ms(100);
+    assert!(time_ms == 12_060, "known issue: time_ms is {time_ms}, expected 12060");
+}

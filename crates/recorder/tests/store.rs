@@ -537,3 +537,18 @@ fn another_site_is_copied_after_a_restart_of_the_relay() {
     let (frame_count, _) = copy_earlier_batches(1, SourceKind::Other, 0);
     assert!(frame_count == 8, "known issue: frame_count is {frame_count}, expected 8");
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn recordings_outlast_a_source_that_is_lost_during_the_copy() {
+    let (_source_directory, _, _, mut source) = create_store();
+    let (_directory, _, _, mut target) = create_store();
+    let now_ms = START_MS + 400_000;
+    for time_ms in [START_MS, START_MS + 60_000] {
+        write_frame(&mut source, time_ms, time_ms);
+    }
+    write_frame(&mut target, now_ms, now_ms);
+    assert!(copy_page(&source, &mut target, now_ms));
+    let (times, _) = query_frames(&target);
+    assert!(times == [0, 60_000, 400_000], "known issue: the frames are {times:?}");
+}

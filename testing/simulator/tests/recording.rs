@@ -1,3 +1,4 @@
+use quayvox_harness::history::{HeadsetRecord, StoredBurst};
 use quayvox_harness::{History, Scenario, analyze};
 use quayvox_simulator::simulate_scenario;
 
@@ -74,6 +75,14 @@ fn each_receipt_equals_the_count_of_played_frames() {
     assert!(check_receipts(30, 0) > 3);
 }
 
+fn count_played_frames(listener: &HeadsetRecord, burst: &StoredBurst) -> u32 {
+    let runs = listener.plays.iter().filter(|run| {
+        (run.first_stamp.talker, run.first_stamp.stream) == (burst.talker, burst.stream)
+            && run.first_stamp.sequence.wrapping_sub(burst.first_sequence) < burst.frame_count
+    });
+    runs.map(|run| run.count_frames()).sum()
+}
+
 /// Returns how many of the checked receipts are for a partly played burst.
 fn check_receipts(loss_percent: u32, seed: u64) -> usize {
     let loss = format!("network.wifi.loss_percent={loss_percent}");
@@ -83,12 +92,7 @@ fn check_receipts(loss_percent: u32, seed: u64) -> usize {
     // The receipts of later bursts are still on their headsets.
     for burst in &bursts[..bursts.len() / 3] {
         for listener in &history.headsets {
-            let runs = listener.plays.iter().filter(|run| {
-                (run.first_stamp.talker, run.first_stamp.stream) == (burst.talker, burst.stream)
-                    && run.first_stamp.sequence.wrapping_sub(burst.first_sequence)
-                        < burst.frame_count
-            });
-            let played_count: u32 = runs.map(|run| run.count_frames()).sum();
+            let played_count = count_played_frames(listener, burst);
             assert!(
                 played_count == 0 || burst.receipts.contains(&(listener.user, played_count)),
                 "{burst:?}"
@@ -106,4 +110,22 @@ fn a_recorded_channel_adds_no_traffic_without_recorders() {
         run_scenario(&[&key, "cluster.recorders_per_site=0"]).resources.wireless.wifi
     });
     assert_eq!(recorded, unrecorded);
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_receipt_omits_the_frames_of_an_earpiece_failure_of_80_ms() {
+    let failures = "events=[{at_s=1, action='fail_devices', count=24, over_s=3, for_s=0.08}]";
+    let history = run_scenario(&["network.wifi.loss_percent=0", failures]);
+    for burst in &history.recording.as_ref().unwrap().bursts {
+        for &(user, claimed_count) in &burst.receipts {
+            let headsets = history.headsets.iter().filter(|headset| headset.user == user);
+            let played_count: u32 =
+                headsets.map(|headset| count_played_frames(headset, burst)).sum();
+            assert!(
+                claimed_count <= played_count,
+                "known issue: {claimed_count} frames are claimed, but {played_count} played"
+            );
+        }
+    }
 }

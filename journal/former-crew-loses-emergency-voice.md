@@ -6,9 +6,12 @@
 
 **Cause.** A relay kept an alert's recipients only in memory, and rebuilt them from the present crew and its own headsets.
 
-**Fix.** While an alert carries voice, relays store its recipients, and send them to each newly connected peer.
+**Fix.** While an alert carries voice, relays store the users whose headsets have offered it, and send them to each newly connected peer.
 
-**Cost and limits.** One more trunk message and stored field, which 0.2.0 ignores, and a write when a recipient is added. If every relay that knew the member loses its disk
+**Failed attempt.** The first fix passed on all recipients. An independent test showed that a relay returning from a partition derived them from its outdated routes, so the
+sender's previous crew got the siren and her voice at a healthy site (`history/returning-relay-alerts-wrong-crew`).
+
+**Cost and limits.** One more trunk message and stored field, which 0.2.0 ignores, and a write when such a user is added. If every relay that knew the member loses its disk
 or runs 0.2.0, only his own relays learn of him again.
 
 **Tests.** `history/former-crew-loses-emergency-voice` and `a_restart_keeps_the_recipients`.

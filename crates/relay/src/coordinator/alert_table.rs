@@ -62,6 +62,9 @@ struct Entry {
     offer_timer: OfferTimer,
     /// Everyone who may hold the alert. It only grows, so that a former crew's siren ends too.
     recipients: BTreeSet<UserId>,
+    /// Those whose headsets have offered it. Only they are stored and passed on, because the others
+    /// may come from outdated routes.
+    holders: BTreeSet<UserId>,
     /// The connections that were sent the alert since it was raised or acknowledged.
     notified_connections: BTreeSet<ConnectionId>,
     /// Set if the alert was loaded from the disk.
@@ -74,10 +77,11 @@ impl Entry {
     }
 
     /// Returns whether any of `users` is new.
-    fn add_recipients(&mut self, users: impl IntoIterator<Item = UserId>) -> bool {
-        let previous_count = self.recipients.len();
-        self.recipients.extend(users);
-        self.recipients.len() > previous_count
+    fn add_holders(&mut self, users: impl IntoIterator<Item = UserId>) -> bool {
+        let previous_count = self.holders.len();
+        self.holders.extend(users);
+        self.recipients.extend(&self.holders);
+        self.holders.len() > previous_count
     }
 
     /// Returns the alert with the relay's downtime in its age, which headsets get at once.
@@ -169,17 +173,17 @@ impl AlertTable {
         self.entries.values().map(move |entry| entry.alert.build_message(now))
     }
 
-    /// Yields the recipients of each alert that carries voice.
+    /// Yields the holders of each alert that carries voice.
     pub fn iter_recipients(&self, now: LocalTime) -> impl Iterator<Item = AlertRecipients> {
         self.entries.values().filter(move |entry| entry.carries_voice(now)).map(|entry| {
-            let users = entry.recipients.iter().map(|user| user.0).collect();
+            let users = entry.holders.iter().map(|user| user.0).collect();
             AlertRecipients { id: entry.alert.id, users }
         })
     }
 
     pub fn merge_recipients(&mut self, recipients: &AlertRecipients) {
         let Some(entry) = self.entries.get_mut(&recipients.id) else { return };
-        if entry.add_recipients(recipients.users.iter().copied().map(UserId)) {
+        if entry.add_holders(recipients.users.iter().copied().map(UserId)) {
             self.pending_ids.insert(recipients.id);
             self.has_unwritten_change = true;
         }
@@ -276,6 +280,7 @@ impl AlertTable {
     ) -> &mut Entry {
         let entry = Entry {
             recipients: [UserId(alert.id.user)].into(),
+            holders: BTreeSet::new(),
             alert: HeldAlert::new(now, alert),
             changed_at: now,
             sounds_at,
@@ -296,7 +301,7 @@ impl AlertTable {
         connection: ConnectionId,
     ) -> Option<Alert> {
         let entry = self.entries.get_mut(&id)?;
-        entry.recipients.insert(user);
+        self.has_unwritten_change |= entry.add_holders([user]) && entry.carries_voice(now);
         (entry.sounds_at.is_none() || !entry.alert.is_open()).then(|| {
             entry.notified_connections.insert(connection);
             entry.build_estimate(now, self.wall_offset)
@@ -409,7 +414,7 @@ impl AlertTable {
                 alert.iter_sites().any(|site| snapshot.is_dispatcher_alerted(user, sender, site))
             });
             let users = alerted.map(|user| user.id).chain(snapshot.collect_crew(sender));
-            self.has_unwritten_change |= entry.add_recipients(users) && entry.carries_voice(now);
+            entry.recipients.extend(users);
             let connections =
                 entry.recipients.iter().flat_map(|user| get_connections(*user)).collect();
             let notified = std::mem::replace(&mut entry.notified_connections, connections);

@@ -491,10 +491,18 @@ impl Incident {
                 ),
                 None => "Raised an emergency, which is still open.".into(),
             };
+            let raised_at_ms = alert.raised_at.as_millisecond();
+            let mut sender = alert.user;
+            // The id may be that of another cluster's user.
+            if self.state.iter_displacement_times(&(raised_at_ms..i64::MAX)).next().is_some() {
+                let snapshot = &self.history.find_epoch(raised_at_ms).snapshot;
+                let Some(user) = snapshot.find_user(&alert.user_name) else { continue };
+                sender = user.id;
+            }
             add_event(
                 Kind::Emergency,
-                alert.raised_at.as_millisecond()..end_ms,
-                alert.user.0,
+                raised_at_ms..end_ms,
+                sender.0,
                 text + " Its speech is not recorded.",
             );
         }

@@ -79,7 +79,9 @@ fn add_alert_channels(state: &NodeState, snapshot: &Snapshot, time: Option<Times
     let since = time.unwrap_or_else(|| state.clock.get_time()) - VOICE_RETENTION;
     let mut audiences = BTreeMap::<_, BTreeSet<_>>::new();
     for record in super::alerts::collect_records(state, Some(since)) {
-        if time.is_some_and(|time| time.as_millisecond() < record.raised_at_ms) {
+        let elapsed = record.raised_at_ms..time.map_or(i64::MAX, |time| time.as_millisecond());
+        // After the restore of another cluster's backup, the sender's id denotes another user.
+        if elapsed.end < elapsed.start || state.iter_displacement_times(&elapsed).next().is_some() {
             continue;
         }
         let sender = UserId(record.alert.id.user);

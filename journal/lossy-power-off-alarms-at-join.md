@@ -11,6 +11,6 @@
 **Cost and limits.** A joiner is not warned of an earlier member who is already lost; the rest of the crew is. A user whose close
 was lost still alarms if moved into a lift within 5 minutes.
 
-**Replaced** by the fix of [lost-joiner-is-unalarmed](lost-joiner-is-unalarmed.md), which removes the first limit.
+**Replaced** by the fix of [lost-joiner-is-unalarmed](lost-joiner-is-unalarmed.md), which removes the first limit. The second is [narrower](ordinary-power-off-alarms-joiner.md).
 
 **Tests.** `a_power_off_whose_close_is_lost_does_not_alarm_a_later_joiner` in `crates/headset/tests/engine/supervision.rs`.

@@ -6,7 +6,9 @@
 
 **Cause.** The isolated relay took the silence of each session for a loss, and missed the departure.
 
-**Fix.** A relay counts no loss within 3 s after the failure of a trunk on its site, or of its last trunk.
+**Fix.** A relay counts no loss within 3 s after the failure of a trunk on its site, or of its last trunk. That alone failed one run in three,
+at another relay: by reading, the session fell silent before the idle trunk failed, and its report arrived after the outage. A report is now ignored if
+the user has closed a session during its sender's outage.
 
 **Cost and limits.** A headset that is lost just as a relay of its site fails does not alarm at a join.
 

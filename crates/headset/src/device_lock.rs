@@ -199,9 +199,10 @@ impl DeviceLock {
 
     /// `random_bits` become the salt at the first badge.
     pub fn record_badge(&mut self, badge: &str, random_bits: u64) {
-        self.pending_settings = None;
         self.record.salt.get_or_insert(random_bits);
-        self.record.last_digest = self.compute_digest(badge);
+        let digest = self.compute_digest(badge);
+        self.pending_settings.take_if(|_| digest != self.record.last_digest);
+        self.record.last_digest = digest;
         if self.record.acting_user == self.device.0 {
             self.record.resumed_owner = None;
         } else if self.record.has_signed_out {
@@ -235,7 +236,7 @@ impl DeviceLock {
 
     pub fn record_sign_in_request(&mut self) {
         self.record.unresolved_count = self.record.unresolved_count.saturating_add(1);
-        self.pending_settings = Some(HolderSettings::default());
+        self.pending_settings.get_or_insert_default();
     }
 
     pub fn record_sign_out(&mut self) {

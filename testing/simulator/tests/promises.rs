@@ -71,8 +71,8 @@ fn decoded_audio_agrees_with_the_record_under_ducking_and_device_failures() {
     assert!(report.audio_check.checked_tone_count > 100 && report.unreachable_pair_count > 0);
 }
 
-#[test]
-fn a_receipt_omits_the_frames_of_a_short_earpiece_failure() {
+/// Returns the claimed and the played frame count of a receipt that claims too many.
+fn find_inflated_receipt(failure_events: &str) -> Option<(u32, u32)> {
     let overrides = [
         "seed=1",
         "duration_s=24",
@@ -85,7 +85,7 @@ fn a_receipt_omits_the_frames_of_a_short_earpiece_failure() {
         "channel_groups.dispatch.member_count=4",
         "cluster.recorders_per_site=1",
         "channel_groups.team.recorded=true",
-        "events=[{at_s=1, action='fail_devices', count=40, over_s=3, for_s=0.8}]",
+        failure_events,
     ];
     let text = include_str!("../../../scenarios/sweep.toml");
     let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
@@ -103,10 +103,24 @@ fn a_receipt_omits_the_frames_of_a_short_earpiece_failure() {
                     && stamp.sequence.wrapping_sub(burst.first_sequence) < burst.frame_count
             });
             let played_count: u32 = runs.map(|run| run.count_frames()).sum();
-            assert!(
-                claimed_count <= played_count,
-                "a receipt has {claimed_count} frames, but {played_count} played"
-            );
+            if claimed_count > played_count {
+                return Some((claimed_count, played_count));
+            }
         }
     }
+    None
+}
+
+#[test]
+fn a_receipt_omits_the_frames_of_a_short_earpiece_failure() {
+    let events = "events=[{at_s=1, action='fail_devices', count=40, over_s=3, for_s=0.8}]";
+    assert_eq!(find_inflated_receipt(events), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_receipt_omits_the_frames_of_an_earpiece_failure_of_80_ms() {
+    let events = "events=[{at_s=1, action='fail_devices', count=100, over_s=3, for_s=0.08}]";
+    let counts = find_inflated_receipt(events);
+    assert!(counts.is_none(), "known issue: the claimed and played counts are {counts:?}");
 }

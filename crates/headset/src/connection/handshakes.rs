@@ -254,6 +254,7 @@ impl Connections {
             site: self.sites.site.0,
             topology: self.sites.topology.revision.into(),
             needs_current_relay,
+            is_discovery: attempt.is_discovery,
             has_no_alternative: !self.has_live_session(now)
                 && self.search.has_refused_for(now, attempt.node, ALTERNATIVE_TIMEOUT),
         };
@@ -326,7 +327,7 @@ impl Connections {
         attached: Attached,
         outputs: &mut Outputs,
     ) {
-        let Some(Attempt { node, site, handshake: Some(handshake), .. }) =
+        let Some(Attempt { node, site, is_discovery, handshake: Some(handshake), .. }) =
             self.take_attempt(connection)
         else {
             return;
@@ -349,6 +350,7 @@ impl Connections {
             link: Link::new(&handshake.keys, SessionAddress::from_bits(attached.session)),
             path: Path::default(),
             is_draining: false,
+            is_discovery,
             is_reset: false,
             is_isolated: false,
             defers_standby: false,

@@ -28,6 +28,8 @@ pub(crate) struct RelaySession {
     pub link: Link,
     pub path: Path,
     pub is_draining: bool,
+    /// See `Attach::is_discovery`.
+    pub is_discovery: bool,
     /// The relay has answered with `SESSION_RESET`.
     pub(super) is_reset: bool,
     pub(super) is_isolated: bool,

@@ -779,6 +779,15 @@ fn an_emergency_during_a_sign_in_reaches_the_new_holders_crew() {
 }
 
 #[test]
+fn a_repeated_badge_keeps_the_emergency_of_its_sign_in() {
+    let mut testbed = start_testbed();
+    present_badge(&mut testbed, "bo", 0);
+    testbed.clients[UNIT].engine.raise_emergency(testbed.now);
+    present_badge(&mut testbed, "bo", 1000);
+    assert_eq!(collect_alert_senders(&testbed, LASHER), ["bo"]);
+}
+
+#[test]
 fn a_holder_who_is_lost_just_after_a_handover_alarms_the_lift_that_he_joins() {
     let mut testbed = start_testbed();
     present_badge(&mut testbed, "bo", 1000);

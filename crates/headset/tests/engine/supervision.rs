@@ -997,3 +997,15 @@ fn a_member_who_is_lost_during_a_battery_swap_alarms_once_the_headset_is_back() 
         assert_eq!(testbed.get_alarms(SIGNALLER), []);
     }
 }
+
+#[test]
+fn an_exit_whose_close_reaches_one_relay_does_not_alarm_at_a_later_join() {
+    for relay_index in [0, 1] {
+        let mut testbed = Testbed::start(2);
+        testbed.close_one_session(DRIVER, relay_index);
+        testbed.advance_millis(20_000);
+        testbed.apply_change([SIGNALLER, DRIVER].map(move_to_crane));
+        testbed.advance_millis(4000);
+        assert_eq!(testbed.get_alarms(SIGNALLER), [], "relay {relay_index}");
+    }
+}

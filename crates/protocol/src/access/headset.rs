@@ -112,6 +112,9 @@ pub struct Attach {
     /// This relay has refused the headset, which has since found no other. A drained relay accepts it.
     #[prost(bool, tag = "6")]
     pub has_no_alternative: bool,
+    /// The session only measures the site or exchanges alerts, until a ping names it as the primary.
+    #[prost(bool, tag = "7")]
+    pub is_discovery: bool,
 }
 
 /// The devices of a headset that are unplugged, stalled or muted.

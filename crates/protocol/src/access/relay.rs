@@ -159,7 +159,7 @@ pub struct Reachability {
     /// Those of `offline_headsets` that are reachable, and whose earpiece works.
     #[prost(message, repeated, tag = "15")]
     pub hearing_faulty_headsets: Vec<MemberHeadset>,
-    /// The unreachable `members` who fell silent at this relay in the last 5 minutes, with no power-off.
+    /// The unreachable `members` who fell silent at any relay in the last 5 minutes, with no power-off.
     #[prost(uint32, repeated, tag = "16")]
     pub lost_members: Vec<u32>,
     /// The sites of `is_partitioned`.

@@ -51,6 +51,7 @@ fn get_session_availability(session: &AttachedSession, is_supervised: bool) -> A
     // A handshake does not prove that voice passes, so repeated ones must prevent no member alarm.
     let has_voice_path = session.state.has_received_datagram || session.replaces_live_session;
     if !session.state.is_reachable
+        || session.is_discovery
         || is_supervised && !has_voice_path
         || session.device_details.is_some_and(|details| details.is_locked)
     {
@@ -229,8 +230,10 @@ impl Coordinator {
                 let state = availability.zip(Some(headsets));
                 self.record_attachment(now, user, node, state, is_on_site);
             }
-            for user in &presence.lost {
-                self.record_contact_loss(now, UserId(*user), is_on_site);
+            for user in presence.lost.iter().copied().map(UserId) {
+                if !self.is_loss_outdated(now, user, node) {
+                    self.record_contact_loss(now, user, is_on_site);
+                }
             }
             if !(had_presence || is_on_site) {
                 self.defer_all_channels(now);
@@ -267,6 +270,12 @@ impl Coordinator {
         if state.as_ref().is_some_and(|(availability, _)| *availability > Availability::Unreachable)
         {
             self.sessions.contact_loss_times.remove(&user);
+        }
+        let is_present = |attachment: &Attachment| {
+            attachment.node == node && attachment.availability > Availability::Unreachable
+        };
+        if state.is_none() && self.presence.get_attachments(user).iter().any(is_present) {
+            self.sessions.close_times.insert(user, now);
         }
         self.presence.set_attachment(user, node, state);
         if is_on_site {

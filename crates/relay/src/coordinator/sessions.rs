@@ -42,6 +42,8 @@ pub(super) struct AttachedSession {
     pub state: SessionState,
     /// It took the place of a session whose datagrams were arriving.
     pub replaces_live_session: bool,
+    /// See `Attach::is_discovery`.
+    pub is_discovery: bool,
     /// When the headset last announced a power-off or a sign-out on a safety-critical channel.
     pub departed_at: Option<LocalTime>,
     pub channels: ChannelList,
@@ -78,6 +80,8 @@ pub(super) struct Sessions {
     pub timed_out: TimedOutSessions,
     /// When each user fell silent at any relay with no power-off, unless the user has returned since.
     pub contact_loss_times: BTreeMap<UserId, LocalTime>,
+    /// When each user last closed a reachable session at any relay.
+    pub close_times: BTreeMap<UserId, LocalTime>,
     /// See `Attached::selection_serial`.
     selection_serials: BTreeMap<(UserId, HeadsetId), u32>,
 }
@@ -91,6 +95,7 @@ impl Sessions {
             view_deadlines: BTreeMap::new(),
             timed_out: TimedOutSessions::new(),
             contact_loss_times: BTreeMap::new(),
+            close_times: BTreeMap::new(),
             selection_serials: BTreeMap::new(),
         }
     }
@@ -240,6 +245,7 @@ impl Coordinator {
             address,
             state: SessionState { is_reachable: true, applied, ..SessionState::default() },
             replaces_live_session,
+            is_discovery: attach.is_discovery,
             departed_at: None,
             channels: ChannelList::new(),
             sent_view: None,
@@ -454,6 +460,7 @@ impl Coordinator {
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
         state.applied = state.applied.max(session.state.applied);
         let previous = std::mem::replace(&mut session.state, state);
+        let ends_discovery = state.is_primary && std::mem::take(&mut session.is_discovery);
         let (subject, headset, user) = (session.subject, session.headset, session.user);
         if state.applied.is_some()
             && state.applied >= session.sent_view.as_ref().map(|view| view.revision)
@@ -462,7 +469,8 @@ impl Coordinator {
         }
         let was_present =
             self.compute_presence(user, Scope::Mesh) > Some(Availability::Unreachable);
-        if state.is_reachable != previous.is_reachable
+        if ends_discovery
+            || state.is_reachable != previous.is_reachable
             || state.has_received_datagram != previous.has_received_datagram
         {
             self.update_local_presence(now, user);

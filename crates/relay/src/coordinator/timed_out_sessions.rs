@@ -9,7 +9,7 @@ use quayvox_protocol::distribution::{RelayToControl, SessionReport, SessionRepor
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::Availability;
-use quayvox_routing::UserId;
+use quayvox_routing::{NodeId, UserId};
 
 use super::Coordinator;
 use super::peers::Scope;
@@ -21,8 +21,10 @@ pub(super) type TimedOutSessions = BTreeMap<(UserId, u8), SessionReport>;
 const LOST_CONTACT_LIFETIME: Duration = Duration::from_secs(300);
 /// A session becomes unreachable within this time after its headset has announced a power-off.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The sessions of an isolated relay become unreachable within this time after its trunks fail.
-const ISOLATION_WINDOW: Duration = Duration::from_secs(3);
+/// A session becomes unreachable within this time after its last datagram.
+const SILENCE_WINDOW: Duration = Duration::from_secs(3);
+/// A longer outage ends the connection between two relays, and its queued messages.
+const MAX_REPORT_DELAY: Duration = Duration::from_secs(60);
 
 impl Coordinator {
     /// The silence that follows is planned, even if the close of the session is lost.
@@ -57,13 +59,26 @@ impl Coordinator {
         self.peers.by_node.values().any(|peer| {
             (has_no_peer || peer.scope == Some(Scope::Mesh))
                 && !peer.state.is_up
-                && now - peer.state_since < ISOLATION_WINDOW
+                && now - peer.state_since < SILENCE_WINDOW
         })
     }
 
-    /// Takes the silence of `user` at one relay, which is a loss unless another one has contact.
+    /// Returns whether `user` has closed a session during an outage of `node`, which has delayed
+    /// that relay's report of the silence.
+    pub(super) fn is_loss_outdated(&self, now: LocalTime, user: UserId, node: NodeId) -> bool {
+        let peer = &self.peers.by_node[&node];
+        self.sessions.close_times.get(&user).is_some_and(|time| {
+            now - *time < MAX_REPORT_DELAY && (!peer.state.is_up || *time < peer.state_since)
+        })
+    }
+
+    /// Takes the silence of `user` at one relay, which is a loss unless another one has contact,
+    /// or has just got the close that this one missed.
     pub(super) fn record_contact_loss(&mut self, now: LocalTime, user: UserId, is_on_site: bool) {
-        if !self.is_reachable_anywhere(user) {
+        let closed_at = self.sessions.close_times.get(&user);
+        if !self.is_reachable_anywhere(user)
+            && closed_at.is_none_or(|time| now - *time >= SILENCE_WINDOW)
+        {
             self.sessions.contact_loss_times.insert(user, now);
             if is_on_site {
                 self.presence.announce_loss(user, Scope::Remote);

@@ -49,6 +49,15 @@ impl Testbed {
         self.network.disconnect_host(host);
     }
 
+    /// Ends the client as an exit does whose close reaches only the relay at `relay_index`.
+    pub fn close_one_session(&mut self, client_index: usize, relay_index: usize) {
+        let hosts = [Host::Client(client_index), Host::Relay(relay_index)];
+        let connection = self.network.find_connection(hosts).unwrap();
+        self.execute_command(hosts[0], TransportCommand::Close { connection });
+        self.advance_millis(5);
+        self.set_link_state(client_index, LinkState::Down);
+    }
+
     fn get_identity(&self, host: Host) -> Identity {
         match host {
             Host::Control => Identity::Control(NodeId(1)),
@@ -216,6 +225,13 @@ impl Testbed {
                     (destination, &event)
                     && self.clients[index].drops_replies
                     && let Ok(RelayMessage::Reply(_)) = RelayMessage::decode(message)
+                {
+                    continue;
+                }
+                if let (Host::Client(index), TransportEvent::Message { message, .. }) =
+                    (destination, &event)
+                    && self.clients[index].drops_alert_channels
+                    && let Ok(RelayMessage::AlertChannels(_)) = RelayMessage::decode(message)
                 {
                     continue;
                 }

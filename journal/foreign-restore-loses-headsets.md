@@ -13,6 +13,6 @@ cluster's, and the user must have the same number or name.
 
 **Cost.** The state keeps a copy of the replaced routes until then.
 
-**Limit.** Badges and audit records after the own backup do not return.
+**Limit.** Audit records after the own backup do not return. [Badges do](advised-restore-revives-lost-badge.md).
 
 **Test.** `own_backup_revives_exactly_the_headsets_that_a_foreign_restore_removed`.

@@ -7,6 +7,7 @@ use quayvox_routing::operation::UpdateUser;
 use quayvox_routing::{Applied, Operation, Snapshot, User, UserId, fold_number};
 use ring::hmac;
 
+use super::displaced_headsets::DisplacedHeadsets;
 use super::validation::reject_as_invalid;
 use crate::{Rejection, RejectionKind};
 
@@ -186,6 +187,51 @@ impl Badges {
                 && !(is_removed && restores_removed_users)
             {
                 self.remove_record(id);
+            }
+        }
+    }
+
+    /// Follows `keep_running_badges` for the users of `restored` that it left with the backup's badges.
+    /// Each loses a badge that was replaced before the displacement, and with `revives_users` gets the
+    /// one of that time.
+    pub(super) fn keep_displaced_badges(
+        &mut self,
+        restored: &mut Snapshot,
+        (running_badges, running): (&Self, &Snapshot),
+        (displaced, shares_user_ids): (&DisplacedHeadsets, bool),
+        revives_users: bool,
+    ) {
+        let displaced_badges = &displaced.1;
+        if self.key != displaced_badges.key {
+            if displaced_badges.key.is_empty() || self.key != running_badges.key {
+                return;
+            }
+            // The backup predates the first badge, so it has taken the other cluster's key.
+            *self = Self { key: displaced_badges.key.clone(), ..Self::default() };
+        }
+        let mut records = Vec::new();
+        for (id, user) in restored.users.clone() {
+            if self.key == running_badges.key && running.find_same_user(&user).is_some() {
+                continue;
+            }
+            let owner = displaced.find_owner(&user, shares_user_ids);
+            let record = displaced_badges.records.get(&id).filter(|record| match owner {
+                Some(owner) => owner.badge_serial == record.serial,
+                None => shares_user_ids,
+            });
+            let record = record
+                .filter(|record| revives_users || self.find_hash(&user) == Some(&record.hash));
+            records.extend(record.cloned());
+            self.remove_record(id);
+            if let Some(serial) =
+                owner.map(|owner| owner.badge_serial).or(record.map(|record| record.serial))
+            {
+                std::sync::Arc::make_mut(&mut restored.users[&id]).badge_serial = serial;
+            }
+        }
+        for record in records {
+            if self.find_owner(&record.hash, restored).is_none() {
+                self.insert_record(record);
             }
         }
     }

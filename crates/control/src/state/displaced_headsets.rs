@@ -1,28 +1,29 @@
-//! The headsets that the restore of another cluster's backup removed. That restore also replaces the
+//! The headsets and badges that the restore of another cluster's backup removed. That restore also replaces the
 //! audit log, so nothing else tells them from revoked ones.
 
 use std::sync::Arc;
 
-use quayvox_routing::{Revision, Snapshot};
+use quayvox_routing::{Revision, Snapshot, User};
 
 use super::has_reached_revision;
-use crate::State;
+use crate::{Badges, State};
 
-/// Holds the routes before that restore, without the headsets that it kept, which can be revoked later.
+/// Holds the routes before that restore, without the headsets that it kept, which can be revoked later,
+/// and the badges before it.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct DisplacedHeadsets(pub Snapshot);
+pub(super) struct DisplacedHeadsets(pub Snapshot, pub Badges);
 
 impl DisplacedHeadsets {
-    /// Returns `None` if `restored` has every headset of `running`.
-    pub fn new(running: &Snapshot, restored: &Snapshot) -> Option<Self> {
+    /// Returns `None` if `restored` has every headset of `running`, and nobody has a badge.
+    pub fn new(running: &Snapshot, badges: &Badges, restored: &Snapshot) -> Option<Self> {
         let mut displaced = running.clone();
         for user in running.users.keys() {
             Arc::make_mut(&mut displaced.users[user])
                 .headsets
                 .retain(|id| !restored.is_enrolled(*user, *id));
         }
-        let has_headset = displaced.users.values().any(|user| !user.headsets.is_empty());
-        has_headset.then_some(Self(displaced))
+        let has_credential = |user: &Arc<User>| !user.headsets.is_empty() || user.badge_serial > 0;
+        displaced.users.values().any(has_credential).then(|| Self(displaced, badges.clone()))
     }
 
     /// `backup` must be this cluster's, because other clusters have the same lineage numbers.
@@ -38,11 +39,15 @@ impl DisplacedHeadsets {
                 || !restores.any(|first| running.is_foreign_restore(*first)))
     }
 
+    /// Returns the displaced record of the backup's `user`.
+    pub fn find_owner(&self, user: &User, shares_user_ids: bool) -> Option<&Arc<User>> {
+        if shares_user_ids { self.0.users.get(&user.id) } else { self.0.find_same_user(user) }
+    }
+
     /// Skips each user who has a headset, because a pooled device has only one unit.
     pub fn revive_headsets(&self, restored: &mut Snapshot, shares_user_ids: bool) {
         for (id, user) in restored.users.clone() {
-            let owner =
-                if shares_user_ids { self.0.users.get(&id) } else { self.0.find_same_user(&user) };
+            let owner = self.find_owner(&user, shares_user_ids);
             if let Some(owner) = owner.filter(|_| user.headsets.is_empty()) {
                 Arc::make_mut(&mut restored.users[&id]).headsets = owner.headsets.clone();
             }

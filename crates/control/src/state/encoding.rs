@@ -98,6 +98,8 @@ struct StateRecord {
     displaced_logs: BTreeMap<i64, Bytes>,
     #[prost(message, optional, tag = 120)]
     cancellations: Option<Cancellations>,
+    #[prost(message, optional, tag = 121)]
+    displaced_badges: Option<StoredBadges>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -171,6 +173,8 @@ impl State {
                 .displaced_headsets
                 .as_ref()
                 .map(|displaced| displaced.0.encode().into()),
+            displaced_badges: (self.displaced_headsets.as_ref())
+                .and_then(|displaced| displaced.1.to_stored()),
             displaced_logs: self.displaced_logs.clone().into_iter().collect(),
             cancellations: Some(Cancellations::clone(&self.cancellations))
                 .filter(|cancellations| *cancellations != Cancellations::default()),
@@ -236,7 +240,12 @@ impl State {
                 records: index_records(record.schedules, |schedule| schedule.id.clone()),
             },
             displaced_schedules: record.displaced_schedules.into_iter().collect(),
-            displaced_headsets: displaced.map(|routes| Arc::new(DisplacedHeadsets(routes))),
+            displaced_headsets: displaced.map(|routes| {
+                Arc::new(DisplacedHeadsets(
+                    routes,
+                    record.displaced_badges.unwrap_or_default().into(),
+                ))
+            }),
             displaced_logs: record.displaced_logs.into_iter().collect(),
             cancellations: Arc::new(record.cancellations.unwrap_or_default()),
             rules_version: record.rules_version,

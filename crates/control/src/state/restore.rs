@@ -30,25 +30,28 @@ impl State {
         let origin = if is_foreign { Self::FOREIGN_BACKUP_MARK } else { "" };
         let summary =
             format!("restore {origin}{} as lineage {lineage}", restored.snapshot.revision);
+        let uncancelled_ids = self.collect_uncancelled_schedules(&restored);
         let mut running = self.clone();
         if is_ancestor {
             running.align_users(&restored, restore.restores_removed_users);
         }
         let keeps_backup_credentials = restore.restores_removed_users && !is_ancestor;
         let mut snapshot = running.snapshot.restore_routes(&restored.snapshot, lineage);
-        let revived = running.displaced_headsets.take_if(|displaced| {
-            restore.restores_removed_users
-                && self.shares_credential(&restored)
-                && displaced.covers_backup(&restored.snapshot)
+        let displaced = self.displaced_headsets.as_deref().filter(|displaced| {
+            self.shares_credential(&restored) && displaced.covers_backup(&restored.snapshot)
         });
+        let displaced = displaced.map(|displaced| {
+            (displaced, displaced.shares_user_ids(restored.snapshot.revision, self))
+        });
+        let revived = displaced.filter(|_| restore.restores_removed_users);
         if request.rules_version > 0 {
             running.keep_running_headsets(
                 &mut snapshot,
                 keeps_backup_credentials && revived.is_none(),
             );
         }
-        if let Some(revived) = revived {
-            let shares_user_ids = revived.shares_user_ids(restored.snapshot.revision, self);
+        if let Some((revived, shares_user_ids)) = revived {
+            running.displaced_headsets = None;
             revived.revive_headsets(&mut snapshot, shares_user_ids);
         }
         let displaces_log = is_foreign
@@ -60,13 +63,21 @@ impl State {
         restored.displaced_headsets = running.displaced_headsets.take();
         if is_foreign && restored.displaced_headsets.is_none() {
             restored.displaced_headsets =
-                DisplacedHeadsets::new(&self.snapshot, &snapshot).map(Arc::new);
+                DisplacedHeadsets::new(&self.snapshot, &self.badges, &snapshot).map(Arc::new);
         }
         restored.badges.keep_running_badges(
             &mut snapshot,
             (&running.badges, &running.snapshot),
             keeps_backup_credentials,
         );
+        if let Some(displaced) = displaced.filter(|_| !is_ancestor) {
+            restored.badges.keep_displaced_badges(
+                &mut snapshot,
+                (&running.badges, &running.snapshot),
+                displaced,
+                restore.restores_removed_users,
+            );
+        }
         restored.enrolments.tokens.clear();
         if request.has_version_3_rules() {
             running.continue_versions(&mut snapshot);
@@ -99,6 +110,7 @@ impl State {
             restored.audit = self.audit.clone();
         }
         restored.rules_version = self.rules_version;
+        restored.cancellations = self.cancellations.clone();
         restored.voices = self.voices.clone();
         restored.results = self.results.clone();
         let mut alert_logs = [&restored.alerts, &self.alerts];
@@ -132,9 +144,10 @@ impl State {
         }
         retain_records(&mut restored.schedules.records, |schedule| {
             let is_due = schedule.result.is_none() && schedule.due_at_ms <= request.time_ms;
-            let is_cancelled = !is_new_cluster
-                && !self.schedules.records.contains_key(&schedule.id)
-                && !self.displaced_schedules.contains_key(&schedule.id);
+            let is_cancelled = !(is_new_cluster
+                || self.schedules.records.contains_key(&schedule.id)
+                || self.displaced_schedules.contains_key(&schedule.id)
+                || (request.has_version_3_rules() && uncancelled_ids.contains(&schedule.id)));
             !(is_due || (is_cancelled && request.rules_version > 0))
         });
         for (id, running) in self.schedules.records.iter().filter(|_| request.has_format_3_rules())

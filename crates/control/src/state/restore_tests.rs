@@ -104,6 +104,29 @@ fn a_revived_user_has_the_headsets_and_badge_of_the_time_of_removal() {
 }
 
 #[test]
+fn a_mistaken_restore_and_its_repair_revive_no_replaced_badge() {
+    for (has_foreign_key, revives_users) in [(false, true), (true, true), (true, false)] {
+        let mut port = Port::new();
+        let own_backup = port.take_backup();
+        port.set_badge("Anna", "new").unwrap();
+        let mut foreign = State::new(&Snapshot::new(Lineage(1)), "other");
+        let mut command = ChangeCommand::new(&Change::from_iter([
+            Operation::add_user("Carl"),
+            ChangeBadge { user: "Carl".into() }.into(),
+        ]));
+        let hashes = foreign.badges.hash_assignments(b"other", ["carl"].into_iter()).unwrap();
+        command.badges = has_foreign_key.then(|| hashes.into());
+        foreign.apply_request(&Request::new("add", command)).unwrap();
+        port.restore_backup(&foreign.encode().into(), false);
+        port.restore_backup(&own_backup, revives_users);
+        let State { badges, snapshot, .. } = &port.state;
+        let is_valid = |badge| badges.find_owner(&badges.hash_badge(badge), snapshot).is_some();
+        let results = ["badge-of-anna", "new", "badge-of-bo"].map(is_valid);
+        assert_eq!(results, [false, revives_users, true], "{has_foreign_key} {revives_users}");
+    }
+}
+
+#[test]
 fn a_newer_backup_undoes_a_restore_but_no_cancellation() {
     let mut port = Port::new();
     let older_backup = port.take_backup();
@@ -126,6 +149,42 @@ fn a_newer_backup_undoes_a_restore_but_no_cancellation() {
     port.apply_command(Command::CancelScheduled("pending".into())).unwrap();
     port.restore_backup(&newer_backup, false);
     assert!(port.state.schedules.records.is_empty());
+}
+
+#[test]
+fn a_restore_keeps_a_schedule_that_the_cluster_has_never_held_until_it_is_cancelled() {
+    for (is_foreign, rules_version) in [(true, 2), (true, 3), (false, 3)] {
+        let mut port = Port::new();
+        let older = port.state.clone();
+        port.apply_command(build_schedule("night")).unwrap();
+        port.state.rules_version = rules_version;
+        let backup = port.take_backup();
+        port.state =
+            if is_foreign { State::new(&Snapshot::new(Lineage(1)), "other") } else { older };
+        port.apply_operation(Operation::add_user("Test"));
+        port.restore_backup(&backup, false);
+        assert!(port.state.schedules.records.contains_key("night"), "{is_foreign}");
+        let request = Request::new("cancel", Command::CancelScheduled("night".into()));
+        port.apply_request(Request { rules_version, ..request }).unwrap();
+        for _ in 0..2 {
+            port.restore_backup(&backup, false);
+            assert!(port.state.schedules.records.is_empty(), "{is_foreign}");
+        }
+    }
+}
+
+#[test]
+fn a_restore_revives_no_schedule_whose_cancellation_was_rolled_back() {
+    let mut port = Port::new();
+    let older = port.state.clone();
+    port.apply_command(build_schedule("night")).unwrap();
+    let backup = port.take_backup();
+    port.apply_command(Command::CancelScheduled("night".into())).unwrap();
+    for state in adopt_state(&older, &port.state) {
+        port.state = state;
+        port.restore_backup(&backup, false);
+        assert!(port.state.schedules.records.is_empty());
+    }
 }
 
 #[test]

@@ -27,5 +27,8 @@ against 99.3% before. With a delay of 50 ms it is 83.7% against 83.6%, and after
 Over 128 seeds of the first case, 13 are under 99%, against 14, but the worst is 84% against 91%. In that seed, 39, one relay takes a standing queue of 44 ms for a longer route, as
 [before](line-capacity.md); that is still open.
 
+An independent test suspected a cost on a full line of 40 ms. Over 450 seeds with a p99 of 45 ms, the mean fell from 95.4% to 95.2%, and seeds under 95% rose from 120 to 147; 366 were under 99%, and now
+365 are. Nearly all of that was in the first 200 seeds, so it may be chance. Without the assumed jitter, 123 are under 95%.
+
 **Tests.** The one-seed test had been replaced after it failed, against our rule; it is restored unchanged. `a_wan_delay_of_100_ms_leaves_most_frames_on_time_on_any_seed`
 requires 85% of each of seeds 1 to 12, and a mean of 90%. Without the fix, four of them fail.

@@ -320,8 +320,11 @@ pub struct ScheduledRun {
     pub report: Bytes,
     /// By id, an addition to the report of each schedule with held-back operations that this run
     /// supersedes.
-    #[prost(btree_map = "string, bytes", tag = 6)]
+    #[prost(btree_map = "string, bytes", tag = 7)]
     pub superseded_reports: BTreeMap<String, Vec<u8>>,
+    /// Only in stored logs: like `superseded_reports`, but each is a whole report.
+    #[prost(btree_map = "string, bytes", tag = 6)]
+    pub replacement_reports: BTreeMap<String, Vec<u8>>,
 }
 
 /// Replaces users, channels, access and the audit log with a backup's, in a new lineage. The

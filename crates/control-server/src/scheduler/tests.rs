@@ -548,6 +548,31 @@ fn later_leave_with_a_join_supersedes_a_held_back_move_from_the_same_channel() {
 }
 
 #[test]
+fn stored_run_with_a_whole_report_replaces_the_earlier_report() {
+    use prost::Message;
+    let mut state = create_state();
+    state.schedule_roster("first", "Anna;1;Gate\nBo;2;Gate;;Unknown site");
+    state.schedule_roster("second", "Cy;3;Yard");
+    assert_eq!(state.complete_run("first"), 1);
+    let report = encode_json(&RunReport::load(&state.schedules.records["first"]));
+    let reports = std::collections::BTreeMap::from([("first".to_owned(), report.to_vec())]);
+    let mut entry = ScheduledRun { id: "second".into(), ..Default::default() }.encode_to_vec();
+    use prost::encoding::{btree_map, bytes, string};
+    let (encode_key, measure_key) = (string::encode, string::encoded_len);
+    btree_map::encode(
+        encode_key,
+        measure_key,
+        bytes::encode,
+        bytes::encoded_len,
+        6,
+        &reports,
+        &mut entry,
+    );
+    state.apply_command(Command::RunScheduled(ScheduledRun::decode(&*entry).unwrap())).unwrap();
+    assert_eq!(RunReport::load(&state.schedules.records["first"]).skipped.len(), 1);
+}
+
+#[test]
 fn concurrent_requests_keep_the_supersessions_of_each_other() {
     let mut state = create_state();
     state.schedule_roster("first", "Anna;1;Gate\nBo;2;Gate");

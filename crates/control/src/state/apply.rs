@@ -321,13 +321,22 @@ impl State {
     }
 
     fn run_schedule(&mut self, request: &Request, run: &ScheduledRun) -> EditResult {
-        let ScheduledRun { id, change, held_back, error, report, superseded_reports } = run.clone();
+        let ScheduledRun {
+            id,
+            change,
+            held_back,
+            error,
+            report,
+            superseded_reports,
+            replacement_reports,
+        } = run.clone();
         let schedule =
             self.schedules.find_pending(&id).filter(|schedule| !schedule.has_lost_rights);
         let schedule =
             schedule.cloned().ok_or_else(|| reject_as_missing("pending scheduled change", &id))?;
         if request.has_version_3_rules() {
-            superseded_reports.keys().try_for_each(|id| self.schedules.check_held_back(id))?;
+            let mut ids = superseded_reports.keys().chain(replacement_reports.keys());
+            ids.try_for_each(|id| self.schedules.check_held_back(id))?;
         }
         let mut result = ScheduleResult {
             time_ms: request.time_ms,
@@ -352,6 +361,9 @@ impl State {
             }
         }
         if request.has_version_3_rules() && result.error.is_none() {
+            for (id, report) in replacement_reports {
+                self.schedules.replace_report(&id, report.into());
+            }
             self.schedules.extend_reports(&superseded_reports);
         }
         if result.version.is_none() {

@@ -203,6 +203,12 @@ impl Schedules {
         Arc::make_mut(self.records.get_mut(id)?).result.as_mut()
     }
 
+    pub(super) fn replace_report(&mut self, id: &str, report: Bytes) {
+        if let Some(result) = self.find_result_mut(id) {
+            result.report = report;
+        }
+    }
+
     /// Ignores a schedule that was confirmed or dismissed after `additions` were derived.
     pub(super) fn extend_reports(&mut self, additions: &BTreeMap<String, Vec<u8>>) {
         for (id, addition) in additions {

@@ -481,6 +481,9 @@ impl Coordinator {
         if state != previous {
             self.report_session(now, subject, headset);
         }
+        if ends_discovery {
+            self.synchronize_session(now, connection);
+        }
     }
 
     pub(super) fn send_to_headset(&mut self, connection: ConnectionId, message: RelayMessage) {

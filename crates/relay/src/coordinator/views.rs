@@ -38,6 +38,10 @@ impl Coordinator {
         // A view shows one revision exactly, without stated rights.
         let Some(snapshot) = self.replica.get_applied() else { return };
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
+        // A view that is ahead of the headset's own relay would stop the speech of its site.
+        if session.is_discovery && session.state.applied.is_some() {
+            return;
+        }
         let recovery = &self.replica.recovery;
         if session.state.applied.is_none() && !recovery.is_current() && !recovery.accepts_minority()
         {

@@ -10,7 +10,9 @@ of a warning never raised the emergency.
 **Fix.** From a start until the first activity, the elapsed time is stored, and the next start continues from it. Rejected unbuilt: continuing
 after every restart would warn, and could raise an emergency, just after a headset is switched on for the next shift.
 
-**Cost and limits.** The first restart after an activity still begins again, and the time while off does not count. Until that activity, one write
-for each eighth of the interval, 1 to 30 s apart; a run that is shorter than that does not count.
+**Cost and limits.** The first restart after an activity still begins again, and the time while off does not count. Until that activity, writes
+are a quarter of the run's length apart, and from 1 to 30 s; the time since the last one is lost. They were first an eighth of the interval apart, and a
+review found that shorter runs then never counted.
 
-**Tests.** `repeated_restarts_do_not_postpone_the_lone_worker_emergency` in `crates/headset/tests/engine/emergency_voice.rs`.
+**Tests.** `repeated_restarts_do_not_postpone_the_lone_worker_emergency` and
+`runs_that_are_far_shorter_than_the_lone_worker_interval_count_towards_it` in `crates/headset/tests/engine/emergency_voice.rs`.

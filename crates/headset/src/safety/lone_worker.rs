@@ -105,9 +105,12 @@ impl LoneWorkerTimer {
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         let period = self.get_period()?;
-        let step = (period / 8).clamp(MIN_CHECKPOINT_INTERVAL, MAX_CHECKPOINT_INTERVAL);
-        let checkpoint =
-            self.record.elapsed_s.map(|seconds| Duration::from_secs(seconds.into()) + step);
+        let checkpoint = self.record.elapsed_s.map(|seconds| {
+            let elapsed = Duration::from_secs(seconds.into());
+            // The interval grows with the run, so that a short one counts too.
+            let step = elapsed.saturating_sub(self.restored_duration) / 4;
+            elapsed + step.clamp(MIN_CHECKPOINT_INTERVAL, MAX_CHECKPOINT_INTERVAL)
+        });
         let due = checkpoint.unwrap_or(period).min(period);
         Some(self.started_at + due.saturating_sub(self.restored_duration))
     }

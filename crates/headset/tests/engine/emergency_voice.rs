@@ -338,3 +338,35 @@ fn a_restart_keeps_the_age_of_an_undelivered_emergency() {
     let age_ms = testbed.clients[LISTENER].engine.get_status(testbed.now).alerts[0].age_ms;
     assert!((21_800..=23_100).contains(&age_ms), "age_ms is {age_ms}, 23000 ms after the press");
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn an_offer_to_another_site_does_not_delay_the_fallback_to_it() {
+    let gaps_ms = Vec::from_iter((12_200..14_400).step_by(200).map(|crash_ms| {
+        let mut testbed = Testbed::start(2);
+        testbed.press_talk(LISTENER);
+        raise_emergency(&mut testbed, crash_ms);
+        (0..2).for_each(|index| testbed.kill_relay(index));
+        testbed.advance_millis(100);
+        testbed.clear_events();
+        (100..4000).step_by(10).find(|_| {
+            testbed.advance_millis(10);
+            count_played(&testbed, TALKER, CREW) > 0
+        })
+    }));
+    assert!(
+        gaps_ms.iter().all(|gap_ms| gap_ms.is_some_and(|ms| ms <= 1000)),
+        "known issue: gaps_ms is {gaps_ms:?}"
+    );
+}
+
+#[test]
+fn runs_that_are_far_shorter_than_the_lone_worker_interval_count_towards_it() {
+    let mut testbed = Testbed::start(2);
+    testbed.clients[TALKER].engine.set_lone_worker_interval(testbed.now, Some(80));
+    for _ in 0..20 {
+        testbed.advance_millis(8000);
+        testbed.restart_client(TALKER);
+    }
+    assert_eq!(testbed.get_alarms(LISTENER), [Cue::Emergency]);
+}

@@ -1009,3 +1009,28 @@ fn an_exit_whose_close_reaches_one_relay_does_not_alarm_at_a_later_join() {
         assert_eq!(testbed.get_alarms(SIGNALLER), [], "relay {relay_index}");
     }
 }
+
+#[test]
+fn a_close_before_a_reconnection_does_not_hide_a_later_loss() {
+    let mut testbed = Testbed::start(2);
+    let (headset, site) = (quayvox_routing::HeadsetId(1), quayvox_routing::SiteId(1));
+    testbed.clients[DRIVER] = testbed.create_client(DRIVER, headset, site);
+    testbed.restart_client(DRIVER);
+    testbed.advance_millis(5000);
+    for relay_index in [2, 3] {
+        testbed.set_link_state(DRIVER, LinkState::Up);
+        testbed.close_one_session(DRIVER, relay_index);
+    }
+    testbed.advance_millis(1000);
+    testbed.restart_client(DRIVER);
+    testbed.advance_millis(5000);
+    for is_partitioned in [true, false] {
+        testbed.is_partitioned = is_partitioned;
+        testbed.advance_millis(5000);
+    }
+    testbed.set_link_state(DRIVER, LinkState::Down);
+    testbed.advance_millis(5000);
+    testbed.apply_change([SIGNALLER, DRIVER].map(move_to_crane));
+    testbed.advance_millis(1700);
+    assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
+}

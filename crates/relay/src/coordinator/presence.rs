@@ -267,17 +267,12 @@ impl Coordinator {
         for (device_tag, _) in state.iter().flat_map(|(_, headsets)| headsets) {
             self.sessions.timed_out.remove(&(user, *device_tag));
         }
-        if state.as_ref().is_some_and(|(availability, _)| *availability > Availability::Unreachable)
-        {
-            self.sessions.contact_loss_times.remove(&user);
-        }
-        let is_present = |attachment: &Attachment| {
+        let was_present = self.presence.get_attachments(user).iter().any(|attachment| {
             attachment.node == node && attachment.availability > Availability::Unreachable
-        };
-        if state.is_none() && self.presence.get_attachments(user).iter().any(is_present) {
-            self.sessions.close_times.insert(user, now);
-        }
+        });
+        let availability = state.as_ref().map(|(availability, _)| *availability);
         self.presence.set_attachment(user, node, state);
+        self.update_contact(now, user, was_present, availability, is_on_site);
         if is_on_site {
             self.expedite_release(now);
             self.presence.announcements[Scope::Remote as usize].dirty_users.insert(user);

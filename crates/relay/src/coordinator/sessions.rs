@@ -80,8 +80,10 @@ pub(super) struct Sessions {
     pub timed_out: TimedOutSessions,
     /// When each user fell silent at any relay with no power-off, unless the user has returned since.
     pub contact_loss_times: BTreeMap<UserId, LocalTime>,
-    /// When each user last closed a reachable session at any relay.
+    /// When each user last closed a reachable session at any relay, unless the user has attached since.
     pub close_times: BTreeMap<UserId, LocalTime>,
+    /// When each user last fell silent at this relay with no power-off.
+    pub silence_times: BTreeMap<UserId, LocalTime>,
     /// See `Attached::selection_serial`.
     selection_serials: BTreeMap<(UserId, HeadsetId), u32>,
 }
@@ -96,6 +98,7 @@ impl Sessions {
             timed_out: TimedOutSessions::new(),
             contact_loss_times: BTreeMap::new(),
             close_times: BTreeMap::new(),
+            silence_times: BTreeMap::new(),
             selection_serials: BTreeMap::new(),
         }
     }

@@ -43,12 +43,47 @@ impl Coordinator {
         }
     }
 
+    /// Takes the new `availability` of `user` at one relay, which is `None` after a detachment.
+    pub(super) fn update_contact(
+        &mut self,
+        now: LocalTime,
+        user: UserId,
+        was_present: bool,
+        availability: Option<Availability>,
+        is_on_site: bool,
+    ) {
+        match availability {
+            None | Some(Availability::Unreachable) if !was_present => {}
+            None => {
+                self.sessions.close_times.insert(user, now);
+            }
+            // A relay of version 0.2.0 reports no loss, so this one's own silence stands for it.
+            Some(Availability::Unreachable) => {
+                if self
+                    .sessions
+                    .silence_times
+                    .get(&user)
+                    .is_some_and(|time| now - *time < SILENCE_WINDOW)
+                {
+                    self.record_contact_loss(now, user, is_on_site);
+                }
+            }
+            Some(_) => {
+                self.sessions.contact_loss_times.remove(&user);
+                if !was_present {
+                    self.sessions.close_times.remove(&user);
+                }
+            }
+        }
+    }
+
     /// Call it after `update_local_presence`.
     pub(super) fn record_session_silence(&mut self, now: LocalTime, connection: ConnectionId) {
         let session = &self.sessions.by_connection[&connection];
         let is_planned = session.departed_at.is_some_and(|time| now - time < DEPARTURE_TIMEOUT);
         if !is_planned && !self.may_be_newly_isolated(now) {
             self.presence.announce_loss(session.user, Scope::Mesh);
+            self.sessions.silence_times.insert(session.user, now);
             self.record_contact_loss(now, session.user, true);
         }
     }

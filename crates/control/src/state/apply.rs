@@ -36,6 +36,9 @@ impl State {
 
     pub fn apply_request(&mut self, request: &Request) -> CommandResult {
         if request.has_version_3_rules() {
+            if self.rules_version < 3 {
+                self.mark_cancellations_incomplete();
+            }
             self.rules_version = self.rules_version.max(request.rules_version);
         }
         self.find_result(request).unwrap_or_else(|| {

@@ -25,6 +25,21 @@ pub(super) fn adopt_state(old: &State, new: &State) -> [State; 2] {
 }
 
 #[test]
+fn rollback_to_before_the_upgrade_lets_no_restore_revive_a_cancelled_schedule() {
+    let mut new = create_state();
+    let old = State { rules_version: 0, ..new.clone() };
+    let schedule =
+        ScheduledChange { id: "night".into(), due_at_ms: i64::MAX, ..Default::default() };
+    apply_command(&mut new, Command::Schedule(schedule)).unwrap();
+    let restore = Restore { backup: new.encode().into(), ..Default::default() };
+    apply_command(&mut new, Command::CancelScheduled("night".into())).unwrap();
+    for mut state in adopt_state(&old, &new) {
+        state.apply_request(&Request::new("restore", Command::Restore(restore.clone()))).unwrap();
+        assert!(state.schedules.records.is_empty());
+    }
+}
+
+#[test]
 fn retry_after_a_rollback_gets_its_first_result() {
     let old = create_state();
     let mut new = old.clone();

@@ -14,7 +14,7 @@ pub struct NameBinding<'a> {
     replacement_count: usize,
     /// The later entities, oldest first. One is removed if the change that bound it is reverted.
     assignments: Vec<Assignment>,
-    /// The later entities that restores have removed, oldest first.
+    /// The new entities that restores have removed, oldest first.
     displaced_assignments: Vec<Assignment>,
     /// The version that removed each bound entity, and the name that it had then.
     removals: Vec<(u64, String)>,
@@ -130,7 +130,8 @@ impl<'a> NameBinding<'a> {
             name.is_some() && name != *previous_name
         };
         let displaced = self.assignments.extract_if(.., |assignment| !is_kept(assignment));
-        self.displaced_assignments.extend(displaced);
+        self.displaced_assignments
+            .extend(displaced.filter(|assignment| assignment.previous_name.is_none()));
         self.bind_owner(transition);
         // A newer backup undoes an earlier restore.
         if self.find_name(transition.after).is_none()

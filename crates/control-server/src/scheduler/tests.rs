@@ -232,6 +232,18 @@ fn batch_follows_an_undone_removal_through_an_older_and_a_newer_restore() {
 }
 
 #[test]
+fn later_restore_does_not_bind_a_row_to_a_user_whose_rename_was_reverted() {
+    let mut state = create_state();
+    state.apply_and_revert(&Operation::mute_user("Cy"), true);
+    state.schedule_roster("night", "Di;;Gate");
+    state.apply_and_revert(&rename_user("Cy", "Di"), true);
+    state.apply_operations(&[rename_user("Cy", "Cyrus")]);
+    state.apply_and_revert(&Operation::mute_user("Cyrus"), true);
+    state.complete_run("night");
+    assert_eq!(state.describe_members("Gate"), "Di");
+}
+
+#[test]
 fn roster_ignores_an_existing_channel_that_had_its_name_temporarily() {
     let mut state = create_state();
     state.schedule_roster("night", "Cy;3;Night");

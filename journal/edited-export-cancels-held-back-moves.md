@@ -11,6 +11,6 @@ shift change were cancelled, and an undo did not return them.
 
 **Rejected.** Ignoring such rows: one can also mean that its user must stay, and the file does not say which.
 
-**Cost and limits.** While moves are held back, an unconfirmed import that lists their users unchanged is refused. The preview does not show it.
+**Cost and limits.** While moves are held back, an unconfirmed import that lists their users unchanged is refused. [A second fix](confirmed-roster-cancels-held-back-moves.md) added the preview.
 
 **Test.** `roster_that_applies_at_once_supersedes_the_held_back_moves_of_its_users`.

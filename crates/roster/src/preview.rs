@@ -20,6 +20,9 @@ pub struct RosterPreview {
     #[serde(default)]
     pub hidden_row_count: usize,
     pub changes: Vec<UserChange>,
+    /// The held-back moves of earlier schedules that the roster cancels if it applies now.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cancelled_moves: Vec<String>,
     /// A roster with any issue cannot be applied.
     pub issue_count: usize,
     /// The first 100.

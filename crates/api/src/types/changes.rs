@@ -63,6 +63,9 @@ pub struct RosterAcknowledgement {
     pub lagging_version: Option<Version>,
     /// The users who keep a newer change instead of their row. Null in the answer to a retry.
     pub skipped_users: Option<BTreeSet<String>>,
+    /// The held-back moves that the roster has cancelled. Omitted in the answer to a retry.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cancelled_moves: Vec<String>,
     /// How many of the applied rows are hidden or filtered out in the file.
     #[serde(default)]
     pub hidden_row_count: usize,

@@ -68,7 +68,7 @@ struct RosterQuery {
     /// For `apply`: leaves out the conflicting rows, instead of failing.
     skip_conflicts: bool,
     /// For `apply`: allows taking users out of safety-critical channels that are in use, and
-    /// cancelling held-back moves with rows that change nothing. For `apply` and
+    /// cancelling held-back moves with rows that change no channel. For `apply` and
     /// `schedule`: allows rows with a `mismatched_name`.
     confirmed: bool,
     /// For `schedule`: a time with a UTC offset, or a local time such as `2027-03-28 06:00`.
@@ -229,15 +229,10 @@ fn join_first_items(mut items: impl Iterator<Item = String>, separator: &str) ->
     listed.join(separator)
 }
 
-/// Returns `None` if `superseded_reports` cancel no move that is still outstanding.
-fn describe_cancellation(superseded_reports: BTreeMap<String, Vec<u8>>) -> Option<String> {
-    let reports = superseded_reports
-        .values()
-        .filter_map(|json| serde_json::from_slice::<RunReport>(json).ok());
-    let lines = join_first_items(reports.flat_map(|report| report.skipped), "; ");
-    (!lines.is_empty()).then(|| {
-        format!("rows that change nothing would cancel held-back moves ({lines}); to keep those, remove their rows")
-    })
+/// Returns one line for each outstanding operation that `superseded_reports` cancel.
+fn list_cancelled_moves(superseded_reports: &BTreeMap<String, Vec<u8>>) -> Vec<String> {
+    let reports = superseded_reports.values().map(|json| serde_json::from_slice::<RunReport>(json));
+    reports.flatten().flat_map(|report| report.skipped).collect()
 }
 
 fn find_base_snapshot(
@@ -278,6 +273,9 @@ async fn preview_roster(
                 .find_user(&change.user)
                 .is_some_and(|user| names.contains(&*user.name));
         }
+        let reports =
+            query.build_superseded_reports(&caller, &roster, &state, &plan, &BTreeSet::new());
+        plan.preview.cancelled_moves = list_cancelled_moves(&reports);
         Json(plan.preview).into_response()
     }))
 }
@@ -321,6 +319,7 @@ async fn apply_roster(
             is_empty: false,
             lagging_version: None,
             skipped_users,
+            cancelled_moves: Vec::new(),
             hidden_row_count,
         }
     };
@@ -368,10 +367,17 @@ async fn apply_roster(
         })
     };
     let superseded_reports = build_reports(&skipped_users);
-    // The preview omits a row that changes nothing, and an edited export has many.
-    let cancellation = (!superseded_reports.is_empty()).then(|| {
-        let changed_users = plan.preview.changes.iter().map(|change| change.user.clone());
-        describe_cancellation(build_reports(&changed_users.chain(skipped_users.clone()).collect()))
+    let cancelled_moves = list_cancelled_moves(&superseded_reports);
+    // An edited export has many rows that their author did not look at.
+    let cancellation = (!cancelled_moves.is_empty()).then(|| {
+        let moved = plan.preview.changes.iter().filter(|UserChange { before, after, .. }| {
+            before.len() != after.len() || before.iter().any(|old| !after.contains(old))
+        });
+        let users = moved.map(|change| change.user.clone()).chain(skipped_users.clone());
+        let lines = join_first_items(list_cancelled_moves(&build_reports(&users.collect())).into_iter(), "; ");
+        (!lines.is_empty()).then(|| {
+            format!("rows that change no channel would cancel held-back moves ({lines}); to keep those, remove their rows")
+        })
     });
     query.require_matching_names(&plan.preview, cancellation.flatten(), || {
         SafetyRisks::from_operations(&state, plan.get_operations()).describe_risks()
@@ -411,7 +417,9 @@ async fn apply_roster(
     match submission.await {
         // A concurrent attempt may have used the other command.
         Err(_) if caller.get_state().has_key(&caller.actor, &key) => fetch_earlier_result().await,
-        result => result,
+        result => {
+            result.map(|Json(answer)| Json(RosterAcknowledgement { cancelled_moves, ..answer }))
+        }
     }
 }
 

@@ -204,6 +204,11 @@ fn roster_that_applies_at_once_supersedes_the_held_back_moves_of_its_users() {
     assert_eq!(count_operations(), [2, 0]);
     cluster.run_line("roster export --output export.csv");
     cluster.expect_failure("roster apply export.csv", 1, "would cancel held-back moves");
+    let preview = cluster.run_line("roster preview export.csv");
+    assert_eq!(preview["cancelled_moves"].as_array().map(Vec::len), Some(2));
+    cluster.run_line("site add south");
+    std::fs::write(cluster.get_path("site.csv"), "Name;Channel;Site\nAnna;Crane;south").unwrap();
+    cluster.expect_failure("roster apply site.csv", 1, "would cancel held-back moves");
     assert_eq!(count_operations(), [2, 0]);
     apply_roster("Anna;Crane\nCy;Yard", "--confirm");
     assert_eq!(count_operations(), [1, 1]);

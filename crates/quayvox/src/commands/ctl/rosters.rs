@@ -103,6 +103,7 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
                 is_empty,
                 lagging_version,
                 skipped_users,
+                cancelled_moves,
                 hidden_row_count,
             } = context.get_client().fetch_json(request).await?;
             if is_empty {
@@ -115,6 +116,9 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
             }
             for user in skipped_users.unwrap_or_default() {
                 eprintln!("warning: user {user:?} keeps a newer change instead of the roster's");
+            }
+            for line in cancelled_moves {
+                eprintln!("warning: held-back {line}");
             }
             let awaited_version = lagging_version.unwrap_or(acknowledgement.version);
             context.report_effect(acknowledgement, awaited_version).await
@@ -159,6 +163,9 @@ fn format_preview(preview: &RosterPreview) -> String {
     }
     for mismatch in preview.changes.iter().filter_map(|change| change.describe_name_mismatch()) {
         text += &format!("\n{mismatch}; it needs --confirm");
+    }
+    for line in &preview.cancelled_moves {
+        text += &format!("\nif applied now, it cancels held-back {line}");
     }
     if preview.changes.is_empty() {
         return text;

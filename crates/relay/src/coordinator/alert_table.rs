@@ -25,6 +25,8 @@ const CLOSED_RETENTION: Duration = Duration::from_secs(600);
 const MAX_ARCHIVED_COUNT: usize = 4096;
 /// How long a stale alert waits for the audit log's answer before it sounds.
 const LOG_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a relay that lacks a revision waits for it, before it alerts the crew of its own routes.
+const CREW_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Message)]
 struct StoredAlerts {
@@ -65,6 +67,8 @@ struct Entry {
     /// Those whose headsets have offered it. Only they are stored and passed on, because the others
     /// may come from outdated routes.
     holders: BTreeSet<UserId>,
+    /// The revision from which the crew is derived, and when an older one suffices.
+    crew_condition: Option<(Revision, LocalTime)>,
     /// The connections that were sent the alert since it was raised or acknowledged.
     notified_connections: BTreeSet<ConnectionId>,
     /// Set if the alert was loaded from the disk.
@@ -281,6 +285,7 @@ impl AlertTable {
         let entry = Entry {
             recipients: [UserId(alert.id.user)].into(),
             holders: BTreeSet::new(),
+            crew_condition: None,
             alert: HeldAlert::new(now, alert),
             changed_at: now,
             sounds_at,
@@ -388,11 +393,18 @@ impl AlertTable {
         })
     }
 
-    /// `get_connections` returns the connections of a user's headsets.
+    /// Returns whether `poll_output` has work; between calls, that is a wait for a revision.
+    pub fn has_pending_alerts(&self) -> bool {
+        !self.pending_ids.is_empty()
+    }
+
+    /// `snapshot` has each change of this site up to `complete_revision`, and `missing_revision` is
+    /// yet to arrive. `get_connections` returns the connections of a user's headsets.
     pub fn poll_output<C: Iterator<Item = ConnectionId>>(
         &mut self,
         now: LocalTime,
         snapshot: &Snapshot,
+        (complete_revision, missing_revision): (Revision, Option<Revision>),
         attached_users: impl Iterator<Item = UserId>,
         get_connections: impl Fn(UserId) -> C,
     ) -> Option<AlertOutput> {
@@ -413,8 +425,15 @@ impl AlertTable {
             let alerted = dispatchers.iter().filter(|user| {
                 alert.iter_sites().any(|site| snapshot.is_dispatcher_alerted(user, sender, site))
             });
-            let users = alerted.map(|user| user.id).chain(snapshot.collect_crew(sender));
-            entry.recipients.extend(users);
+            entry.recipients.extend(alerted.map(|user| user.id));
+            // The sender may have left the crew of outdated routes before the press.
+            let (revision, deadline) = *(entry.crew_condition)
+                .get_or_insert((missing_revision.unwrap_or_default(), now + CREW_TIMEOUT));
+            if complete_revision >= revision || now >= deadline {
+                entry.recipients.extend(snapshot.collect_crew(sender));
+            } else {
+                self.pending_ids.insert(id);
+            }
             let connections =
                 entry.recipients.iter().flat_map(|user| get_connections(*user)).collect();
             let notified = std::mem::replace(&mut entry.notified_connections, connections);

@@ -5,7 +5,7 @@ use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::TrunkMessage;
-use quayvox_routing::{MAX_NAME_LENGTH, NodeId, SiteId, UserId};
+use quayvox_routing::{MAX_NAME_LENGTH, NodeId, Revision, SiteId, UserId};
 
 use super::Coordinator;
 use super::alert_table::OfferCause;
@@ -109,11 +109,33 @@ impl Coordinator {
         }
     }
 
+    /// Returns the revision up to which this site's changes are `applied`, and a newer one that a
+    /// peer or a headset has shown and that can still arrive.
+    fn find_lag(&self, applied: Revision) -> (Revision, Option<Revision>) {
+        let verified = self.replica.get_verified_revision().unwrap_or(applied);
+        let peers = self.peers.by_node.values().filter(|peer| peer.connection.is_some());
+        let sessions = (self.sessions.by_connection.values())
+            .filter(|session| session.state.applied > session.requested_rights);
+        let newest = (peers.filter_map(|peer| peer.state.revision))
+            .chain(sessions.filter_map(|session| session.state.applied))
+            .chain([verified])
+            .max();
+        // Deferred deltas do not concern this site.
+        let complete =
+            if self.replica.get_next_apply_time().is_some() { applied } else { verified };
+        (complete, newest.filter(|revision| *revision > complete))
+    }
+
     pub(super) fn send_pending_alerts(&mut self, now: LocalTime) {
         let Some(snapshot) = &self.snapshot else { return };
         let users = self.sessions.by_connection.values().map(|session| session.user);
         let get_connections = |user| self.sessions.iter_connections(user);
-        let output = self.alerts.poll_output(now, snapshot, users, get_connections);
+        let revisions = if self.alerts.has_pending_alerts() {
+            self.find_lag(snapshot.revision)
+        } else {
+            Default::default()
+        };
+        let output = self.alerts.poll_output(now, snapshot, revisions, users, get_connections);
         let output = output.unwrap_or_default();
         for (connection, alert) in output.deliveries {
             self.deliver_alert(connection, alert);

@@ -321,9 +321,9 @@ impl Coordinator {
         if let Some(apply_at) = self.replica.get_next_apply_time() {
             self.timers.schedule(Timer::Publish, apply_at);
         }
-        let has_changed = !changes.is_empty()
-            || self.stated_rights.has_changed()
-            || self.alert_routes.has_changed();
+        let has_new_revision = !changes.is_empty();
+        let has_changed =
+            has_new_revision || self.stated_rights.has_changed() || self.alert_routes.has_changed();
         let Some(applied) = self.replica.get_applied().filter(|_| has_changed) else { return };
         let (mut snapshot, overridden) =
             self.stated_rights.apply_statements(applied, self.snapshot.as_ref());
@@ -355,6 +355,9 @@ impl Coordinator {
             self.synchronize_session(now, connection);
         }
         self.release_newer_sessions(now);
+        if has_new_revision && self.alerts.has_pending_alerts() {
+            self.timers.schedule(Timer::Maintenance, now);
+        }
         if has_new_topology || !self.lifecycle.is_current() {
             self.update_readiness(now);
         }

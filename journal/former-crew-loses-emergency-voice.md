@@ -6,7 +6,8 @@
 
 **Cause.** A relay kept an alert's recipients only in memory, and rebuilt them from the present crew and its own headsets.
 
-**Fix.** While an alert carries voice, relays store the users whose headsets have offered it, and send them to each newly connected peer.
+**Fix.** While an alert carries voice, relays store the users whose headsets have offered it, and send them to each newly connected peer, and to all peers when one is added.
+Without that last part, the test failed now and then: a relay had restarted before the member's first offer.
 
 **Failed attempt.** The first fix passed on all recipients. An independent test showed that a relay returning from a partition derived them from its outdated routes, so the
 sender's previous crew got the siren and her voice at a healthy site (`history/returning-relay-alerts-wrong-crew`).

@@ -67,6 +67,8 @@ struct Entry {
     /// Those whose headsets have offered it. Only they are stored and passed on, because the others
     /// may come from outdated routes.
     holders: BTreeSet<UserId>,
+    /// A headset of this relay has become a holder, and the peers have not been told.
+    has_unsent_holder: bool,
     /// The revision from which the crew is derived, and when an older one suffices.
     crew_condition: Option<(Revision, LocalTime)>,
     /// The connections that were sent the alert since it was raised or acknowledged.
@@ -76,6 +78,13 @@ struct Entry {
 }
 
 impl Entry {
+    fn build_recipients(&self) -> AlertRecipients {
+        AlertRecipients {
+            id: self.alert.id,
+            users: self.holders.iter().map(|user| user.0).collect(),
+        }
+    }
+
     fn carries_voice(&self, now: LocalTime) -> bool {
         self.alert.get_voice_deadline().is_none_or(|deadline| now < deadline)
     }
@@ -179,10 +188,18 @@ impl AlertTable {
 
     /// Yields the holders of each alert that carries voice.
     pub fn iter_recipients(&self, now: LocalTime) -> impl Iterator<Item = AlertRecipients> {
-        self.entries.values().filter(move |entry| entry.carries_voice(now)).map(|entry| {
-            let users = entry.holders.iter().map(|user| user.0).collect();
-            AlertRecipients { id: entry.alert.id, users }
-        })
+        self.entries
+            .values()
+            .filter(move |entry| entry.carries_voice(now))
+            .map(Entry::build_recipients)
+    }
+
+    /// Returns the holders of each alert that has gained one at this relay.
+    pub fn take_changed_recipients(&mut self) -> Vec<AlertRecipients> {
+        let changed = self.entries.values_mut().filter_map(|entry| {
+            std::mem::take(&mut entry.has_unsent_holder).then(|| entry.build_recipients())
+        });
+        changed.collect()
     }
 
     pub fn merge_recipients(&mut self, recipients: &AlertRecipients) {
@@ -285,6 +302,7 @@ impl AlertTable {
         let entry = Entry {
             recipients: [UserId(alert.id.user)].into(),
             holders: BTreeSet::new(),
+            has_unsent_holder: false,
             crew_condition: None,
             alert: HeldAlert::new(now, alert),
             changed_at: now,
@@ -306,7 +324,9 @@ impl AlertTable {
         connection: ConnectionId,
     ) -> Option<Alert> {
         let entry = self.entries.get_mut(&id)?;
-        self.has_unwritten_change |= entry.add_holders([user]) && entry.carries_voice(now);
+        if entry.add_holders([user]) && entry.carries_voice(now) {
+            (entry.has_unsent_holder, self.has_unwritten_change) = (true, true);
+        }
         (entry.sounds_at.is_none() || !entry.alert.is_open()).then(|| {
             entry.notified_connections.insert(connection);
             entry.build_estimate(now, self.wall_offset)

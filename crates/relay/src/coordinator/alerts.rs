@@ -100,6 +100,13 @@ impl Coordinator {
         }
     }
 
+    /// A peer that has just restarted may have connected before the holder's first offer.
+    pub(super) fn send_new_holders(&mut self) {
+        for recipients in self.alerts.take_changed_recipients() {
+            self.send_to_peers(TrunkMessage::AlertRecipients(recipients), |_| true);
+        }
+    }
+
     pub(super) fn send_all_alerts(&mut self, now: LocalTime, peer: NodeId) {
         for alert in Vec::from_iter(self.alerts.iter_alerts(now)) {
             self.send_to_peer(peer, TrunkMessage::Alert(alert));

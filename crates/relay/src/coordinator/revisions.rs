@@ -40,6 +40,7 @@ impl Coordinator {
         }
         self.advance_recovery(now);
         self.send_periodic_status(now);
+        self.send_new_holders();
         self.update_stated_rights(now);
         self.request_newer_rights(now);
         self.release_newer_sessions(now);

@@ -4,5 +4,5 @@
 - **Symptom:** The timeline listed it twice, once under the user who has its sender's id in the backup. `explain` gave that user an emergency.
 - **Cause:** The id was resolved in the restored routes.
 - **Fix:** A timeline finds the sender of an emergency from before such a restore by name. `explain` gives it no route after the restore.
-- **Cost and limits:** If the sender has another name in those routes, only `ctl alert list` shows it.
+- **Cost and limits:** If the sender has another name in the restored routes, only `ctl alert list` shows it.
 - **Test:** `evidence/foreign-restore-misattributes-emergency` in `testing/processes`.

@@ -494,10 +494,15 @@ impl Incident {
             let raised_at_ms = alert.raised_at.as_millisecond();
             let mut sender = alert.user;
             // The id may be that of another cluster's user.
-            if self.state.iter_displacement_times(&(raised_at_ms..i64::MAX)).next().is_some() {
+            if let Some(time_ms) =
+                self.state.iter_displacement_times(&(raised_at_ms..i64::MAX)).next()
+            {
                 let snapshot = &self.history.find_epoch(raised_at_ms).snapshot;
-                let Some(user) = snapshot.find_user(&alert.user_name) else { continue };
-                sender = user.id;
+                match snapshot.find_user(&alert.user_name) {
+                    Some(user) => sender = user.id,
+                    None if time_ms < self.interval.end => continue,
+                    None => {}
+                }
             }
             add_event(
                 Kind::Emergency,

@@ -7,7 +7,7 @@
 
 **Cause.** The answer is built from the entity's name, which was resolved again.
 
-**Fix.** Such a retry is a conflict that says that the request has applied.
+**Fix.** Such a retry is a conflict that says that the key was used, and that the name has gone since.
 
 **Cost and limits.** It still exits with 1, and returns no secret; a new key gets one. `node replace` of a removed node says that the
 node does not exist, which is true.

@@ -129,10 +129,10 @@ async fn issue_credentials(
     Ok(build_response(&policy, &state.snapshot, revision.version, headsets))
 }
 
-/// For a request that has applied, but whose answer needs the entity that was called `name`.
+/// For a key with a successful result, if no entity has `name`. The key may be another command's.
 fn reject_outdated_retry(key: &str, name: &str) -> HttpError {
     let message = format!(
-        "the request with key {key:?} has applied, but {name:?} has since been renamed or removed; use a new key"
+        "key {key:?} was used before, and {name:?} does not exist; if that request was for it, it has since been renamed or removed; use a new key"
     );
     HttpError(ApiError { code: ErrorCode::Conflict, message, committed: true })
 }

@@ -277,6 +277,8 @@ fn retried_enrolment_says_that_it_applied_before_a_rename_or_removal() {
     cluster.run_lines(&["user update Anna --name Ann", "node remove new"]);
     std::fs::remove_file(cluster.get_path("anna.json")).unwrap();
     for line in lines {
-        cluster.expect_failure(line, 1, "has applied, but");
+        cluster.expect_failure(line, 1, "was used before, and");
     }
+    cluster.run_line("channel add Yard --key channel");
+    cluster.expect_failure("user enrol Nobody --key channel", 1, "if that request was for it");
 }

@@ -391,3 +391,19 @@ fn the_removal_of_a_restored_user_with_no_badge_can_be_undone() {
     port.apply_operation(RemoveUser { user: "Carl".into() });
     assert!(port.state.audit.last().unwrap().inverse.is_some());
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_repair_after_the_restore_of_a_staging_copy_revives_no_replaced_badge() {
+    let mut port = Port::new();
+    let (own_backup, mut staging) = (port.take_backup(), port.state.clone());
+    staging.principals.tokens.clear();
+    staging.snapshot.revision.lineage = Lineage(7);
+    port.set_badge("Anna", "new").unwrap();
+    port.apply_operation(RemoveUser { user: "Anna".into() });
+    port.restore_backup(&staging.encode().into(), true);
+    port.restore_backup(&own_backup, true);
+    port.sign_in("unit 2", "badge-of-bo").unwrap();
+    let result = port.sign_in("unit 1", "badge-of-anna");
+    assert!(result.is_err(), "known issue: the replaced badge gives {result:?}");
+}

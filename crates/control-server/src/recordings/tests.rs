@@ -221,3 +221,17 @@ fn a_channel_whose_audit_records_an_earlier_release_discarded_is_found() {
     let history = RouteHistory::from_audit_log(&state, "Crane", &(3000..4000));
     assert!(history.iter_channels().next().is_some(), "known issue: the channel has no id");
 }
+
+#[test]
+fn a_channel_is_followed_through_an_undo_that_has_no_mark() {
+    let mut state = NodeState::default();
+    let addition = json!([{"op": "add_channel", "name": "Crane", "recorded": true}]);
+    apply_operations(&mut state, 1000, addition);
+    apply_operations(&mut state, 5000, json!([{"op": "remove_channel", "channel": "Crane"}]));
+    // 0.2.0 logs an undo as an ordinary change.
+    let inverse = state.audit.last().unwrap().inverse.clone().unwrap();
+    apply_operations(&mut state, 6000, json!(Change::decode(&inverse).unwrap().operations));
+    let rename = json!([{"op": "update_channel", "channel": "Crane", "name": "Lift"}]);
+    apply_operations(&mut state, 7000, rename);
+    assert!(RouteHistory::from_audit_log(&state, "Lift", &(2000..3000)).epochs[0].is_recorded());
+}

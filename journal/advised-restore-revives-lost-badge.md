@@ -7,8 +7,8 @@ again, and its replacement did not.
 
 **Cause.** The first restore [kept the headsets that it removed](foreign-restore-loses-headsets.md), but not the badges, so the second took the backup's.
 
-**Fix.** It keeps the badge hashes too. The own backup's restore drops each badge that was replaced by then, and with
-`--revive-removed-users` gives the replacement.
+**Fix.** It keeps the badge hashes too. The own backup's restore gives each user the badge of that time. It had
+[two](earlier-migration-revives-revoked-credentials.md) [gaps](second-repair-omits-badges.md).
 
 **Cost and limits.** One more copy of the hashes in the state. A foreign restore under 0.2.0 kept none.
 

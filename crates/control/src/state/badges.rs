@@ -192,8 +192,8 @@ impl Badges {
     }
 
     /// Follows `keep_running_badges` for the users of `restored` that it left with the backup's badges.
-    /// Each loses a badge that was replaced before the displacement, and with `revives_users` gets the
-    /// one of that time.
+    /// Each gets the badge of the time of the displacement; one who had been removed by then, only
+    /// with `revives_users`.
     pub(super) fn keep_displaced_badges(
         &mut self,
         restored: &mut Snapshot,
@@ -217,10 +217,8 @@ impl Badges {
             let owner = displaced.find_owner(&user, shares_user_ids);
             let record = displaced_badges.records.get(&id).filter(|record| match owner {
                 Some(owner) => owner.badge_serial == record.serial,
-                None => shares_user_ids,
+                None => shares_user_ids && revives_users,
             });
-            let record = record
-                .filter(|record| revives_users || self.find_hash(&user) == Some(&record.hash));
             records.extend(record.cloned());
             self.remove_record(id);
             if let Some(serial) =

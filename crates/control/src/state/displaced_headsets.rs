@@ -1,5 +1,5 @@
-//! The headsets and badges that the restore of another cluster's backup removed. That restore also replaces the
-//! audit log, so nothing else tells them from revoked ones.
+//! The headsets and badges that the restore of another cluster's backup removed. That restore also
+//! replaces the audit log, so nothing else tells them from revoked ones.
 
 use std::sync::Arc;
 
@@ -14,6 +14,9 @@ use crate::{Badges, State};
 pub(super) struct DisplacedHeadsets(pub Snapshot, pub Badges);
 
 impl DisplacedHeadsets {
+    /// Each is a copy of the routes, so the state drops the oldest past it.
+    pub const MAX_COUNT: usize = 4;
+
     /// Returns `None` if `restored` has every headset of `running`, and nobody has a badge.
     pub fn new(running: &Snapshot, badges: &Badges, restored: &Snapshot) -> Option<Self> {
         let mut displaced = running.clone();

@@ -92,14 +92,15 @@ struct StateRecord {
     dropped_administration_records: Option<DroppedRecords>,
     #[prost(uint32, repeated, tag = 94)]
     unenrolled_nodes: Vec<u32>,
-    #[prost(bytes = "bytes", optional, tag = 99)]
-    displaced_headsets: Option<Bytes>,
+    #[prost(bytes = "bytes", repeated, tag = 99)]
+    displaced_headsets: Vec<Bytes>,
     #[prost(btree_map = "int64, bytes", tag = 110)]
     displaced_logs: BTreeMap<i64, Bytes>,
     #[prost(message, optional, tag = 120)]
     cancellations: Option<Cancellations>,
-    #[prost(message, optional, tag = 121)]
-    displaced_badges: Option<StoredBadges>,
+    /// In the order of `displaced_headsets`.
+    #[prost(message, repeated, tag = 121)]
+    displaced_badges: Vec<StoredBadges>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -171,10 +172,12 @@ impl State {
             displaced_schedules: self.displaced_schedules.clone().into_iter().collect(),
             displaced_headsets: self
                 .displaced_headsets
-                .as_ref()
-                .map(|displaced| displaced.0.encode().into()),
-            displaced_badges: (self.displaced_headsets.as_ref())
-                .and_then(|displaced| displaced.1.to_stored()),
+                .iter()
+                .map(|displaced| displaced.0.encode().into())
+                .collect(),
+            displaced_badges: (self.displaced_headsets.iter())
+                .map(|displaced| displaced.1.to_stored().unwrap_or_default())
+                .collect(),
             displaced_logs: self.displaced_logs.clone().into_iter().collect(),
             cancellations: Some(Cancellations::clone(&self.cancellations))
                 .filter(|cancellations| *cancellations != Cancellations::default()),
@@ -212,8 +215,11 @@ impl State {
         let (intact, damaged): (Vec<_>, _) =
             record.audit_segments.into_iter().partition(AuditSegment::is_intact);
         segments.extend(intact);
-        let displaced =
-            record.displaced_headsets.map(|bytes| Snapshot::decode(&bytes)).transpose()?;
+        let mut displaced_badges = record.displaced_badges.into_iter();
+        let displaced = record.displaced_headsets.iter().map(|bytes| {
+            let badges = displaced_badges.next().unwrap_or_default().into();
+            Snapshot::decode(bytes).map(|routes| Arc::new(DisplacedHeadsets(routes, badges)))
+        });
         let mut state = Self {
             snapshot: Snapshot::decode(&record.snapshot)?,
             principals: Principals {
@@ -240,12 +246,7 @@ impl State {
                 records: index_records(record.schedules, |schedule| schedule.id.clone()),
             },
             displaced_schedules: record.displaced_schedules.into_iter().collect(),
-            displaced_headsets: displaced.map(|routes| {
-                Arc::new(DisplacedHeadsets(
-                    routes,
-                    record.displaced_badges.unwrap_or_default().into(),
-                ))
-            }),
+            displaced_headsets: displaced.collect::<Result<_, _>>()?,
             displaced_logs: record.displaced_logs.into_iter().collect(),
             cancellations: Arc::new(record.cancellations.unwrap_or_default()),
             rules_version: record.rules_version,

@@ -85,7 +85,8 @@ pub struct State {
     /// The due time, by id, of each pending schedule that a restore removed and nobody cancelled.
     displaced_schedules: OrdMap<String, i64>,
     cancellations: Arc<cancellations::Cancellations>,
-    displaced_headsets: Option<Arc<displaced_headsets::DisplacedHeadsets>>,
+    /// One for each restore that displaced any, oldest first.
+    displaced_headsets: Vec<Arc<displaced_headsets::DisplacedHeadsets>>,
     /// Encoded states, by the time of the restore that replaced their audit log. Backups omit them.
     displaced_logs: OrdMap<i64, bytes::Bytes>,
     /// The greatest `Request::rules_version` that every control node is known to implement.

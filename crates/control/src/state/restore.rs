@@ -37,10 +37,11 @@ impl State {
         }
         let keeps_backup_credentials = restore.restores_removed_users && !is_ancestor;
         let mut snapshot = running.snapshot.restore_routes(&restored.snapshot, lineage);
-        let displaced = self.displaced_headsets.as_deref().filter(|displaced| {
+        let displaced_index = self.displaced_headsets.iter().position(|displaced| {
             self.shares_credential(&restored) && displaced.covers_backup(&restored.snapshot)
         });
-        let displaced = displaced.map(|displaced| {
+        let displaced = displaced_index.map(|index| {
+            let displaced = &*self.displaced_headsets[index];
             (displaced, displaced.shares_user_ids(restored.snapshot.revision, self))
         });
         let revived = displaced.filter(|_| restore.restores_removed_users);
@@ -50,8 +51,8 @@ impl State {
                 keeps_backup_credentials && revived.is_none(),
             );
         }
-        if let Some((revived, shares_user_ids)) = revived {
-            running.displaced_headsets = None;
+        if let Some(((revived, shares_user_ids), index)) = revived.zip(displaced_index) {
+            running.displaced_headsets.truncate(index);
             revived.revive_headsets(&mut snapshot, shares_user_ids);
         }
         let displaces_log = is_foreign
@@ -60,10 +61,13 @@ impl State {
             true => self.displace_log(request.time_ms),
             false => self.displaced_logs.clone(),
         };
-        restored.displaced_headsets = running.displaced_headsets.take();
-        if is_foreign && restored.displaced_headsets.is_none() {
-            restored.displaced_headsets =
-                DisplacedHeadsets::new(&self.snapshot, &self.badges, &snapshot).map(Arc::new);
+        restored.displaced_headsets = running.displaced_headsets.clone();
+        if is_foreign {
+            let records = &mut restored.displaced_headsets;
+            records.extend(
+                DisplacedHeadsets::new(&self.snapshot, &self.badges, &snapshot).map(Arc::new),
+            );
+            records.drain(..records.len().saturating_sub(DisplacedHeadsets::MAX_COUNT));
         }
         restored.badges.keep_running_badges(
             &mut snapshot,

@@ -105,7 +105,9 @@ fn a_revived_user_has_the_headsets_and_badge_of_the_time_of_removal() {
 
 #[test]
 fn a_mistaken_restore_and_its_repair_revive_no_replaced_badge() {
-    for (has_foreign_key, revives_users) in [(false, true), (true, true), (true, false)] {
+    for (has_foreign_key, revives_users) in
+        [(false, true), (true, true), (true, false), (false, false)]
+    {
         let mut port = Port::new();
         let own_backup = port.take_backup();
         port.set_badge("Anna", "new").unwrap();
@@ -122,8 +124,27 @@ fn a_mistaken_restore_and_its_repair_revive_no_replaced_badge() {
         let State { badges, snapshot, .. } = &port.state;
         let is_valid = |badge| badges.find_owner(&badges.hash_badge(badge), snapshot).is_some();
         let results = ["badge-of-anna", "new", "badge-of-bo"].map(is_valid);
-        assert_eq!(results, [false, revives_users, true], "{has_foreign_key} {revives_users}");
+        assert_eq!(results, [false, true, true], "{has_foreign_key} {revives_users}");
     }
+}
+
+#[test]
+fn a_repair_after_an_earlier_migration_revives_no_revoked_credential() {
+    let mut port = Port::new();
+    let mut predecessor = Port::new().state;
+    predecessor.principals.tokens.clear();
+    predecessor.snapshot.revision.lineage = Lineage(7);
+    port.restore_backup(&predecessor.encode().into(), false);
+    assert!(port.state.is_foreign_restore(port.state.snapshot.revision));
+    port.apply_operation(AddHeadset { user: "Bo".into(), headset: 9 });
+    let own_backup = port.take_backup();
+    port.set_badge("Anna", "new").unwrap();
+    port.apply_operation(RevokeHeadset { user: "Bo".into(), headset: 9 });
+    port.restore_backup(&State::new(&Snapshot::new(Lineage(1)), "other").encode().into(), false);
+    port.restore_backup(&own_backup, true);
+    assert!(!port.get_user("Bo").headsets.contains(&HeadsetId(9)), "the headset is revived");
+    assert_eq!(port.sign_in("unit 1", "badge-of-anna"), Err(RejectionCause::UnknownBadge));
+    port.sign_in("unit 1", "new").unwrap();
 }
 
 #[test]

@@ -260,3 +260,17 @@ fn a_pause_of_60_ms_shifts_no_frame() {
     let time_ms = assemble_bursts(&evidence)[0].get_time_ms(100);
     assert!(time_ms == 12_060, "known issue: time_ms is {time_ms}, expected 12060");
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_restarted_relay_that_hears_nobody_does_not_stand_in_for_its_partner() {
+    // Relay 1 resumes from a pause, forwards speech, and crashes before its next batch is stored.
+    let coverage = [
+        create_coverage(1, 0..10_050, &[(0, true), (6150, false)]),
+        create_coverage(2, 9700..20_000, &[]),
+    ];
+    let interval = 10_100..10_200;
+    let hole_count = find_site_holes(&coverage, &[1, 2], &interval).len()
+        + find_single_relay_gaps(&coverage, &[1, 2], &interval).len();
+    assert!(hole_count > 0, "known issue: only a receipt can mark this speech as missing");
+}

@@ -13,7 +13,3 @@ no session retries a drained relay that answers probes. The first part alone fai
 stopping, or was removed, still refuses.
 
 **Test.** `a_drained_relay_serves_only_while_no_other_relay_runs`.
-
-**Second fix.** An independent test cut the other relay off from the headsets, but not from its trunk, and the drained one still refused them. A headset that
-has found no relay 1.5 s after a refusal now says so in an optional field of `Attach`, and a drained relay accepts it. Headsets of 0.2.0 do not send that field.
-The test is `history/drained-relay-refuses-beside-unreachable-peer`.

@@ -9,8 +9,7 @@
 **Fix.** While an alert carries voice, relays store the users whose headsets have offered it, and send them to each newly connected peer, and to all peers when one is added.
 Without that last part, the test failed now and then: a relay had restarted before the member's first offer.
 
-**Failed attempt.** The first fix passed on all recipients. An independent test showed that a relay returning from a partition derived them from its outdated routes, so the
-sender's previous crew got the siren and her voice at a healthy site (`history/returning-relay-alerts-wrong-crew`).
+**Failed attempt.** The first fix passed on all recipients, and [alerted the wrong crew](returning-relay-alerts-wrong-crew.md).
 
 **Cost and limits.** One more trunk message and stored field, which 0.2.0 ignores, and a write when such a user is added. If every relay that knew the member loses its disk
 or runs 0.2.0, only his own relays learn of him again.

@@ -11,4 +11,5 @@ connected, and a replaced badge signed in.
 
 **Cost and limits.** Up to four copies of the routes in the state. After five foreign restores in a row, the first record is gone.
 
-**Test.** `a_repair_after_an_earlier_migration_revives_no_revoked_credential`.
+**Tests.** `a_repair_after_an_earlier_migration_revives_no_revoked_credential`, and the expected failure
+`a_repair_after_five_foreign_restores_revives_no_replaced_badge`. Any bound on the copies has such a case.

@@ -428,3 +428,29 @@ fn a_repair_after_the_restore_of_a_staging_copy_revives_no_replaced_badge() {
     let result = port.sign_in("unit 1", "badge-of-anna");
     assert!(result.is_err(), "known issue: the replaced badge gives {result:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_repair_after_five_foreign_restores_revives_no_replaced_badge() {
+    let is_revived = |restore_count| {
+        let mut port = Port::new();
+        let own_backup = port.take_backup();
+        port.set_badge("Anna", "new").unwrap();
+        let mut foreign = State::new(&Snapshot::new(Lineage(1)), "other");
+        let operations = [Operation::add_user("Carl"), ChangeBadge { user: "Carl".into() }.into()];
+        let hashes = foreign.badges.hash_assignments(b"other", ["carl"].into_iter()).unwrap();
+        let command = ChangeCommand::new(&Change::from_iter(operations));
+        let command = ChangeCommand { badges: Some(hashes.into()), ..command };
+        foreign.apply_request(&Request::new("add", command)).unwrap();
+        for index in 0..restore_count {
+            // Another revision each time, so that no backup is an ancestor.
+            foreign.snapshot.revision.lineage = Lineage(100 * (index + 1));
+            port.restore_backup(&foreign.encode().into(), false);
+        }
+        port.restore_backup(&own_backup, true);
+        let State { badges, snapshot, .. } = &port.state;
+        badges.find_owner(&badges.hash_badge("badge-of-anna"), snapshot).is_some()
+    };
+    assert!(!is_revived(4));
+    assert!(!is_revived(5), "known issue: the replaced badge is valid");
+}

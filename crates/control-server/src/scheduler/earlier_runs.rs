@@ -110,8 +110,6 @@ impl Assignments {
         let mut cancelled_memberships = HashSet::new();
         for run in runs.filter(|run| is_selected(run)) {
             let mut report = RunReport::default();
-            let max_line_count =
-                MAX_SKIPPED_LINE_COUNT.saturating_sub(RunReport::load(run).skipped.len());
             apply_held_back(run, state, &mut apply_prerequisites(run, state), |step| {
                 let is_dependent = !matches!(step.operation, Operation::Join(_))
                     && find_membership(step.before, step.operation)
@@ -127,7 +125,7 @@ impl Assignments {
                 );
                 // One that is not outstanding would be again if its user returned to the channel.
                 report.superseded_indexes.insert(step.index);
-                if step.is_outstanding && report.skipped.len() < max_line_count {
+                if step.is_outstanding && report.skipped.len() < MAX_SKIPPED_LINE_COUNT {
                     let description = describe_operation(step.operation);
                     report.skipped.push(format!("{description}: superseded by {source}"));
                 }

@@ -585,6 +585,19 @@ fn stored_run_with_a_whole_report_replaces_the_earlier_report() {
 }
 
 #[test]
+fn superseded_move_is_listed_after_the_maximum_of_skipped_rows() {
+    let mut state = create_state();
+    let invalid_rows =
+        (0..MAX_SKIPPED_LINE_COUNT).map(|index| format!("\nUser {index};;Gate;;Unknown"));
+    state.schedule_roster("first", &format!("Anna;1;Gate{}", String::from_iter(invalid_rows)));
+    state.schedule_roster("second", "Anna;1;Lift");
+    assert_eq!(state.complete_run("first"), MAX_SKIPPED_LINE_COUNT);
+    state.complete_run("second");
+    let skipped = RunReport::load(&state.schedules.records["first"]).skipped;
+    assert_eq!(skipped.len(), MAX_SKIPPED_LINE_COUNT + 1);
+}
+
+#[test]
 fn concurrent_requests_keep_the_supersessions_of_each_other() {
     let mut state = create_state();
     state.schedule_roster("first", "Anna;1;Gate\nBo;2;Gate");

@@ -14,6 +14,9 @@ existing routes must carry voice.
 `with_one_relay_unreachable_a_mute_needs_each_headset_of_its_user` expected 0 for a killed headset. It now requires that the
 headset is named, that its return ends the wait, and that an orderly exit causes none.
 
+The original reproduction required `--wait` to exit with 0 while both headsets were out of range, which was the false answer. If its other steps
+follow the exit with 5, the old route still plays, but the mute was never reported as in effect.
+
 [A later fix](muted-talker-plays-after-in-effect.md) closed three cases that this one missed.
 
 **Test.** `a_mute_waits_for_a_talker_who_fell_silent_without_leaving` in `crates/control/src/effect/tests.rs`.

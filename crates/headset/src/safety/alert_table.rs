@@ -94,7 +94,9 @@ impl Emergencies {
             ended_ids: VecDeque::new(),
             restorable_ids: BTreeSet::new(),
             voice_deadlines: BTreeMap::new(),
-            next_offer_at: None,
+            // Without a relay, only this timer stores the age of an undelivered alert.
+            next_offer_at: (stored.iter().any(|stored| stored.alert.is_open()))
+                .then(|| now + MAX_URGENT_OFFER_INTERVAL),
             has_unstored_change: false,
         }
     }

@@ -370,3 +370,17 @@ fn runs_that_are_far_shorter_than_the_lone_worker_interval_count_towards_it() {
     }
     assert_eq!(testbed.get_alarms(LISTENER), [Cue::Emergency]);
 }
+
+#[test]
+fn a_second_restart_keeps_the_age_of_an_undelivered_emergency() {
+    let mut testbed = Testbed::start(2);
+    testbed.set_link_state(TALKER, LinkState::Down);
+    raise_emergency(&mut testbed, 5000);
+    testbed.restart_client(TALKER);
+    testbed.set_link_state(TALKER, LinkState::Down);
+    testbed.advance_millis(20_000);
+    testbed.restart_client(TALKER);
+    testbed.advance_millis(3000);
+    let age_ms = testbed.clients[LISTENER].engine.get_status(testbed.now).alerts[0].age_ms;
+    assert!((26_000..=28_100).contains(&age_ms), "age_ms is {age_ms}, 28000 ms after the press");
+}

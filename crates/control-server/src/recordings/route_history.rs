@@ -128,6 +128,10 @@ fn collect_lineage_origins(state: &NodeState) -> BTreeMap<Lineage, Lineage> {
 fn collect_channel_origins(state: &NodeState, after: Revision) -> BTreeMap<ChannelId, ChannelId> {
     let mut origins = BTreeMap::new();
     let rebuild = |revision| state.snapshot_cache.rebuild_snapshot(state, revision);
+    // A later restore returns to the ids of its backup.
+    let restores = state.iter_restores().filter(|(revision, _)| *revision > after);
+    let backups = restores.filter_map(|(revision, _)| state.find_backup_revision(revision));
+    let after = backups.fold(after, Revision::min);
     let mut removals = Vec::new();
     for undo in state.audit.iter_from(after) {
         let operations = undo.delta.decode_change().unwrap_or_default().operations;

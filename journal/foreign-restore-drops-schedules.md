@@ -15,4 +15,6 @@ administration log, because that release may have restored the backup, and recor
 or one from before a rollback that lost any revocation; reviving a cancelled shift change would be worse.
 
 **Tests.** `a_restore_keeps_a_schedule_that_the_cluster_has_never_held_until_it_is_cancelled`, and
-`a_restore_revives_no_schedule_whose_cancellation_was_rolled_back`.
+`a_restore_revives_no_schedule_whose_cancellation_was_rolled_back`. Expected failures, in `crates/control/src/state/restore_tests.rs`:
+`a_restore_keeps_an_uncancelled_schedule_of_an_own_backup_of_the_previous_release` and
+`a_restore_keeps_an_uncancelled_schedule_after_a_rollback_that_lost_a_revocation`.

@@ -209,6 +209,43 @@ fn a_restore_revives_no_schedule_whose_cancellation_was_rolled_back() {
 }
 
 #[test]
+#[should_panic(expected = "known issue:")]
+fn a_restore_keeps_an_uncancelled_schedule_of_an_own_backup_of_the_previous_release() {
+    let mut port = Port::new();
+    let older = port.state.clone();
+    port.apply_command(build_schedule("night")).unwrap();
+    port.state.rules_version = 2;
+    let backup = port.take_backup();
+    port.state = older;
+    port.restore_backup(&backup, false);
+    let is_kept = port.state.schedules.records.contains_key("night");
+    assert!(is_kept, "known issue: the restore drops the schedule \"night\"");
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_restore_keeps_an_uncancelled_schedule_after_a_rollback_that_lost_a_revocation() {
+    let is_schedule_kept = |has_revocation: bool| {
+        let mut port = Port::new();
+        port.apply_command(build_schedule("day")).unwrap();
+        let older = port.state.clone();
+        port.apply_command(build_schedule("night")).unwrap();
+        let backup = port.take_backup();
+        if has_revocation {
+            port.apply_command(Command::CancelScheduled("day".into())).unwrap();
+        }
+        port.apply_operation(Operation::add_user("Test"));
+        adopt_state(&older, &port.state).map(|state| {
+            port.state = state;
+            port.restore_backup(&backup, false);
+            port.state.schedules.records.contains_key("night")
+        })
+    };
+    assert_eq!(is_schedule_kept(false), [true; 2]);
+    assert!(is_schedule_kept(true) == [true; 2], "known issue: the restore drops \"night\"");
+}
+
+#[test]
 fn a_restore_into_a_new_cluster_matches_site_limits_by_name_and_takes_no_node_key() {
     let mut port = Port::new();
     port.apply_command(put_desk(AccessRole::Dispatcher, &[0], "hash")).unwrap();

@@ -4,6 +4,8 @@ use std::net::Ipv4Addr;
 
 use quayvox_api::Request;
 use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
+use quayvox_control::{AlertLog, AlertRecord, MAX_REQUEST_SIZE, State};
+use quayvox_protocol::access::{Alert, AlertId};
 use quayvox_routing::Role;
 
 use crate::fixture::*;
@@ -281,4 +283,43 @@ fn retried_enrolment_says_that_it_applied_before_a_rename_or_removal() {
     }
     cluster.run_line("channel add Yard --key channel");
     cluster.expect_failure("user enrol Nobody --key channel", 1, "if that request was for it");
+}
+
+#[test]
+fn alert_list_refuses_a_period_that_starts_before_the_retained_emergencies() {
+    let cluster = DevCluster::start(&["--control-nodes", "1"]);
+    cluster.run_lines(&["alert list --since 1970-01-01T00:00Z", "backup --output port.backup"]);
+    let path = cluster.get_path("port.backup");
+    let mut state = State::decode(&std::fs::read(&path).unwrap()).unwrap();
+    // One a second, so the limit of 100,000 drops only the emergency at the Unix epoch.
+    let records = Vec::from_iter((0..=100_000).map(|nonce| {
+        let alert = Alert { id: AlertId { user: 1, nonce }, ..Alert::default() };
+        AlertRecord::new(nonce as i64 * 1000, alert.into_acknowledged("Dora"))
+    }));
+    state.alerts = AlertLog::from_iter(&records);
+    std::fs::write(path, state.encode()).unwrap();
+    // Relays would receive each restored emergency, which the list does not need.
+    cluster.list_node_names(Role::Relay).iter().for_each(|name| cluster.kill_node(name));
+    cluster.run_line("restore port.backup --confirm");
+
+    let expected_text = "since must be at least 1970-01-01T00:00:01Z";
+    cluster.expect_failure("alert list --since 1970-01-01T00:00:00Z", 1, expected_text);
+    let alerts = cluster.run_line("alert list --since 1970-01-01T00:00:01Z");
+    assert_eq!(alerts.as_array().unwrap().len(), 99_999, "`since` is exclusive");
+    assert_eq!(cluster.run_line("alert list"), json!([]));
+}
+
+#[test]
+fn large_restore_archives_the_omitted_audit_records_before_it_is_submitted() {
+    let cluster = DevCluster::start(&["--control-nodes", "1"]);
+    cluster.run_lines(&["user add Anna", "backup --output port.backup"]);
+    let path = cluster.get_path("port.backup");
+    let mut state = State::decode(&std::fs::read(&path).unwrap()).unwrap();
+    // The trimmed backup still exceeds `MAX_REQUEST_SIZE`, so its submission fails.
+    let padding = quayvox_control::Command::LogAdministration(" ".repeat(MAX_REQUEST_SIZE));
+    state.apply_request(&quayvox_control::Request::new("padding", padding)).unwrap();
+    std::fs::write(path, state.encode()).unwrap();
+    cluster.expect_failure("restore port.backup --confirm", 1, "a change has at most");
+    let archive_directory = cluster.get_node("control-0").data_dir.join("audit-archive");
+    assert_eq!(archive_directory.read_dir().map_or(0, Iterator::count), 1);
 }

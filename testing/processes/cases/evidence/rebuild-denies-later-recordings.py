@@ -3,20 +3,28 @@ and the relays then lose their disks, and are rebuilt as the manual says. The re
 The export must have the speech, or at least not claim that Crane was not recorded, and `explain`
 must not claim without a warning that Anna was not routed to Bo.
 
+--new-channel adds Crane only after the backup.
 --control keeps the relays' disks."""
 
 import shutil
 import subprocess
+import sys
 import time
 
 from recording_cluster import CONTROLS, RELAYS, find_tone_intervals, format_time, run_scenario
 
 
 def run_case(cluster, is_control):
-    cluster.run_ctl("channel", "add", "Crane")
-    cluster.add_user("Anna", "Crane")
+    is_new_channel = "--new-channel" in sys.argv
+    if not is_new_channel:
+        cluster.run_ctl("channel", "add", "Crane")
+    cluster.add_user("Anna", "Spare" if is_new_channel else "Crane")
     cluster.add_user("Bo", "Spare")
     cluster.run_ctl("backup", "--output", "port.backup")
+    if is_new_channel:
+        cluster.run_ctl("channel", "add", "Crane")
+        cluster.run_ctl("leave", "Anna", "Spare")
+        cluster.run_ctl("join", "Anna", "Crane")
     cluster.run_ctl("channel", "update", "Crane", "--recorded", "true")
     cluster.run_ctl("join", "Bo", "Crane")
     anna, _ = cluster.start_headset("Anna", 500), cluster.start_headset("Bo", 700)
@@ -43,10 +51,12 @@ def run_case(cluster, is_control):
     print(cluster.verify_store("recorder-1").stdout)
     selection = ["Crane", "--from", format_time(interval[0]), "--until", format_time(interval[1])]
     export = cluster.print_ctl("recording", "export", *selection, "--output", "after.wav")
+    if export.returncode:
+        return f"the export fails: {export.stderr.strip()}"
     timeline = cluster.print_timeline("Crane", *interval)
     explanation = cluster.print_ctl("explain", "Anna", "Bo", "--at", format_time(pressed_s + 0.5))
     failures = []
-    if export.returncode or not find_tone_intervals(cluster.directory / "after.wav", 500):
+    if not find_tone_intervals(cluster.directory / "after.wav", 500):
         failures.append(f"the stored speech is not exported; warnings: {timeline['warnings']}")
     if "is not routed" in explanation.stdout and "another version" not in explanation.stdout:
         failures.append("explain denies the route, with no warning")

@@ -8,5 +8,5 @@
 
 **Fix.** The second commits call them.
 
-**Test.** `a_restore_keeps_a_schedule_that_the_cluster_has_never_held_until_it_is_cancelled`. The list's refusal has no test; only the
-time that it uses has, in `an_emergency_stays_on_record_after_100_000_later_ones`.
+**Test.** `a_restore_keeps_a_schedule_that_the_cluster_has_never_held_until_it_is_cancelled`. The list's refusal is in
+`alert_list_refuses_a_period_that_starts_before_the_retained_emergencies`.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** A restore that is then rejected leaves its files in the archive. A failed write is logged, and does not stop the restore.
 
-**Test.** `records_that_a_restore_omits_are_archived` covers the files. The order was checked on real processes, and has no test in CI.
+**Test.** `records_that_a_restore_omits_are_archived` covers the files. `large_restore_archives_the_omitted_audit_records_before_it_is_submitted` covers the order.

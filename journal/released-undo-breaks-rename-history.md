@@ -3,6 +3,5 @@
 - **Found by:** An independent test of [the fix for undone removals](undone-removal-breaks-rename-history.md).
 - **Symptom:** After the upgrade, earlier speech was not found under the channel's present name.
 - **Cause:** 0.2.0 does not mark an undo in the audit log.
-- **Fix:** A change that equals a removal's stored inverse counts as its undo.
-- **Cost and limits:** A query for a channel that is missing at some time decodes each later change. Adding an equal channel by hand counts too.
-- **Test:** `a_channel_is_followed_through_an_undo_that_has_no_mark` in `crates/control-server/src/recordings/tests.rs`.
+- **Fix:** Open. Counting a change that equals a removal's stored inverse as its undo [merged separate channels](reused-channel-name-exports-other-channel.md), and was withdrawn. The speech is found under the channel's former name.
+- **Test:** The expected failure `a_channel_is_followed_through_an_undo_that_has_no_mark` in `crates/control-server/src/recordings/tests.rs`.

@@ -8,6 +8,6 @@
 **Cause.** The leader publishes each record that its log gains, however old (`publish_log_changes`). A relay spent over 95% of its time
 iterating over its alerts' voice deadlines, which `poll_audiences` does.
 
-**Fix.** None was tried: it was found after the last change to the product. The leader could omit old closed alerts that it never held open.
+**Fix.** Of one update's closed alerts that it never held, the leader sends only the newest 4,096, which is as many as a relay keeps.
 
-**Test.** The expected failure `a_restore_sends_a_relay_a_bounded_number_of_old_emergencies` in `crates/control/src/tests/alerts.rs`.
+**Test.** `a_restore_sends_a_relay_a_bounded_number_of_old_emergencies` in `crates/control/src/tests/alerts.rs`.

@@ -17,6 +17,8 @@ const CLOCK_STEP_THRESHOLD_MS: i64 = 2000;
 const FOLLOWER_PUBLICATION_DELAY: Duration = Duration::from_millis(500);
 /// The number of recent changes that are searched for the routes at a press.
 const MAX_SEARCHED_RECORD_COUNT: usize = 10_000;
+/// Of the closed alerts that a restore adds, only this many of the newest are sent, as relays keep no more.
+const MAX_PUBLISHED_CLOSED_COUNT: usize = 4096;
 
 /// The alerts that a node knows in a later state than its log has. Cloned in constant time.
 #[derive(Clone, Default)]
@@ -245,7 +247,12 @@ impl AlertRecorder {
     fn publish_log_changes(&mut self, control: &mut Control, now: LocalTime, time_ms: i64) {
         let log = control.get_state().alerts.clone();
         let previous = std::mem::replace(&mut self.known_log, log.clone());
-        for record in log.iter_changes(&previous) {
+        let mut changes = Vec::from_iter(log.iter_changes(&previous));
+        let first_recent_index = changes.len().saturating_sub(MAX_PUBLISHED_CLOSED_COUNT);
+        if first_recent_index > 0 {
+            changes.sort_by_key(|record| record.raised_at_ms);
+        }
+        for (index, record) in changes.into_iter().enumerate() {
             let id = record.alert.id;
             let was_known = self.unlogged.find_record(&previous, id).is_some();
             for records in [&mut self.unlogged.offered, &mut self.unlogged.unconfirmed] {
@@ -256,9 +263,10 @@ impl AlertRecorder {
                     records.remove(&id);
                 }
             }
-            if control.is_leader() {
+            let is_needed = was_known || record.alert.is_open();
+            if control.is_leader() && (is_needed || index >= first_recent_index) {
                 control.publish_alert(record.build_message(time_ms));
-            } else if was_known || record.alert.is_open() {
+            } else if is_needed {
                 self.due_publications.push_back((now + FOLLOWER_PUBLICATION_DELAY, id));
             }
         }

@@ -10,8 +10,8 @@ use quayvox_evidence::{
 };
 use quayvox_protocol::recording::Coverage;
 use quayvox_routing::{
-    Change, Channel, ChannelId, EntityKind, Lineage, NameResolver, NodeId, Operation, Revision,
-    Snapshot, Topology, UserId,
+    Channel, ChannelId, EntityKind, Lineage, NameResolver, NodeId, Operation, Revision, Snapshot,
+    Topology, UserId,
 };
 
 use super::Answers;
@@ -132,22 +132,9 @@ fn collect_channel_origins(state: &NodeState, after: Revision) -> BTreeMap<Chann
     let restores = state.iter_restores().filter(|(revision, _)| *revision > after);
     let backups = restores.filter_map(|(revision, _)| state.find_backup_revision(revision));
     let after = backups.fold(after, Revision::min);
-    let mut removals = Vec::new();
     for undo in state.audit.iter_from(after) {
+        let Some(version) = undo.undone_version else { continue };
         let operations = undo.delta.decode_change().unwrap_or_default().operations;
-        if operations.iter().any(|operation| matches!(operation, Operation::RemoveChannel(_))) {
-            let inverse = undo.inverse.as_ref().and_then(|bytes| Change::decode(bytes).ok());
-            removals
-                .extend(inverse.map(|inverse| (inverse.operations, undo.get_revision().version.0)));
-        }
-        // 0.2.0 marks no undo, but its operations are the removal's inverse.
-        let find_removal = || {
-            removals
-                .iter()
-                .rfind(|(inverse, _)| *inverse == operations)
-                .map(|(_, version)| *version)
-        };
-        let Some(version) = undo.undone_version.or_else(find_removal) else { continue };
         let names = Vec::from_iter(operations.iter().filter_map(|operation| match operation {
             Operation::AddChannel(channel) => Some(&channel.name),
             _ => None,

@@ -193,13 +193,14 @@ impl Badges {
 
     /// Follows `keep_running_badges` for the users of `restored` that it left with the backup's badges.
     /// Each gets the badge of the time of the displacement; one who had been removed by then, only
-    /// with `revives_users`.
+    /// with `revives_users`. After a repair, a missing user was removed by an operator, and needs it too.
     pub(super) fn keep_displaced_badges(
         &mut self,
         restored: &mut Snapshot,
         (running_badges, running): (&Self, &Snapshot),
         (displaced, shares_user_ids): (&DisplacedHeadsets, bool),
         revives_users: bool,
+        is_repaired: bool,
     ) {
         let displaced_badges = &displaced.1;
         if self.key != displaced_badges.key {
@@ -219,6 +220,7 @@ impl Badges {
                 Some(owner) => owner.badge_serial == record.serial,
                 None => shares_user_ids && revives_users,
             });
+            let record = record.filter(|_| revives_users || !is_repaired);
             records.extend(record.cloned());
             self.remove_record(id);
             if let Some(serial) =

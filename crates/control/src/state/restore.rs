@@ -75,11 +75,13 @@ impl State {
             keeps_backup_credentials,
         );
         if let Some(displaced) = displaced.filter(|_| !is_ancestor) {
+            let last_restore = self.iter_restores().last();
             restored.badges.keep_displaced_badges(
                 &mut snapshot,
                 (&running.badges, &running.snapshot),
                 displaced,
                 restore.restores_removed_users,
+                last_restore.is_some_and(|(revision, _)| !self.is_foreign_restore(revision)),
             );
         }
         restored.enrolments.tokens.clear();

@@ -195,7 +195,6 @@ fn a_follower_passes_logged_alerts_to_its_relays() {
 
 /// A relay's work is quadratic in the number of alerts that it receives, and it archives only 4,096.
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_restore_sends_a_relay_a_bounded_number_of_old_emergencies() {
     let mut fixture = Fixture::start(Cluster::start(1, 1), 1);
     let mut backup = crate::State::clone(fixture.cluster.get_node(1).get_state());
@@ -208,5 +207,5 @@ fn a_restore_sends_a_relay_a_bounded_number_of_old_emergencies() {
     fixture.cluster.outcomes.clear();
     assert_eq!(fixture.list_alerts(-1).len(), 5000);
     let sent_count = fixture.advance_ms(100).len();
-    assert!(sent_count <= 4096, "known issue: sent_count is {sent_count}");
+    assert_eq!(sent_count, 4096);
 }

@@ -298,8 +298,6 @@ fn alert_list_refuses_a_period_that_starts_before_the_retained_emergencies() {
     }));
     state.alerts = AlertLog::from_iter(&records);
     std::fs::write(path, state.encode()).unwrap();
-    // Relays would receive each restored emergency, which the list does not need.
-    cluster.list_node_names(Role::Relay).iter().for_each(|name| cluster.kill_node(name));
     cluster.run_line("restore port.backup --confirm");
 
     let expected_text = "since must be at least 1970-01-01T00:00:01Z";

@@ -102,8 +102,11 @@ impl Coordinator {
     /// that relay's report of the silence.
     pub(super) fn is_loss_outdated(&self, now: LocalTime, user: UserId, node: NodeId) -> bool {
         let peer = &self.peers.by_node[&node];
+        // Queued reports arrive just after the outage; a later one is of a new silence.
+        let has_just_returned = now - peer.state_since < SILENCE_WINDOW;
         self.sessions.close_times.get(&user).is_some_and(|time| {
-            now - *time < MAX_REPORT_DELAY && (!peer.state.is_up || *time < peer.state_since)
+            now - *time < MAX_REPORT_DELAY
+                && (!peer.state.is_up || (*time < peer.state_since && has_just_returned))
         })
     }
 

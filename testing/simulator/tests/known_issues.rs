@@ -6,7 +6,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
 use quayvox_harness::history::OperationRecord;
-use quayvox_harness::report::{GroupReport, Quantiles};
+use quayvox_harness::report::{GroupReport, Quantiles, ViolationKind};
+use quayvox_harness::scenario::generate_small_scenario;
 use quayvox_harness::{History, Report, Scenario, analyze};
 use quayvox_simulator::simulate_scenario;
 use rayon::prelude::*;
@@ -332,4 +333,29 @@ fn a_mute_behind_a_large_batch_on_a_slow_line_applies_within_1_s() {
             );
         }
     });
+}
+
+/// Runs the random fault schedule of `seed`. Only violations of `allowed_kind` are a known issue.
+fn check_random_seed(seed: u64, allowed_kind: ViolationKind) {
+    let report = analyze(&simulate_scenario(&generate_small_scenario(seed)).unwrap());
+    let summary = report.format_summary();
+    let has_other_kind =
+        report.violations.iter().any(|(kind, count)| *kind != allowed_kind && *count > 0);
+    assert!(report.invalid_reasons.is_empty() && !has_other_kind, "{summary}");
+    allow_failure(|| assert!(report.is_success(), "known issue: {summary}"));
+}
+
+#[test]
+fn speech_that_is_lost_while_the_other_relay_is_paused_leaves_a_hole() {
+    check_random_seed(621_838, ViolationKind::Recording);
+}
+
+#[test]
+fn a_relay_that_refuses_does_not_delay_the_fallback_to_a_third_site() {
+    check_random_seed(623_071, ViolationKind::Liveness);
+}
+
+#[test]
+fn a_slow_cell_with_hidden_headsets_carries_speech_after_relay_failures() {
+    check_random_seed(652_510, ViolationKind::Liveness);
 }

@@ -2,11 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use quayvox_protocol::access::PRESENCE_TIMEOUT;
 use quayvox_protocol::recording::{
     Coverage, Evidence, PRESENCE_CHECKPOINT_INTERVAL_MS, PresenceRecord,
 };
 
 use crate::{Interval, find_site_holes, intersect_intervals, merge_intervals, subtract_intervals};
+
+/// A relay's records call a silent headset reachable for up to this long: the timeout, which slow
+/// pings double, a sweep of the sessions, and a batch.
+const MAX_LOSS_DELAY_MS: i64 = 2 * PRESENCE_TIMEOUT.as_millis() as i64 + 100 + 250;
 
 /// Returns each record with the interval in which it held.
 fn collect_presence(coverage: &Coverage) -> Vec<(PresenceRecord, Interval)> {
@@ -28,7 +33,7 @@ pub fn collect_heard_users(coverage: &Coverage, interval: &Interval) -> BTreeSet
     heard.map(|(record, _)| record.user).collect()
 }
 
-/// Returns the parts of `interval` in which no relay whose records are stored heard one of `users`.
+/// Returns the parts of `interval` in which stored records do not prove that each of `users` was heard.
 pub fn find_unheard_intervals(
     coverage: &[Coverage],
     users: &[u32],
@@ -42,7 +47,11 @@ pub fn find_unheard_intervals(
             }
         }
     }
-    let subtract_heard = |heard| subtract_intervals(interval, &merge_intervals(heard));
+    let subtract_heard = |heard| {
+        let heard = merge_intervals(heard).into_iter();
+        let proven = heard.map(|heard| heard.start..heard.end - MAX_LOSS_DELAY_MS);
+        subtract_intervals(interval, &Vec::from_iter(proven.filter(|proven| !proven.is_empty())))
+    };
     merge_intervals(heard.into_values().flat_map(subtract_heard))
 }
 

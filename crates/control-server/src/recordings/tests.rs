@@ -160,8 +160,8 @@ fn a_user_who_was_added_after_the_last_change_of_the_channel_is_named() {
 }
 
 /// Anna talks in Crane through a drained relay, whose partner has no records. Bo is another member, whom
-/// that relay hears from `heard_from_ms` on. Returns the holes of 10 to 12 s.
-fn collect_holes_of_drained_site(heard_from_ms: i64) -> Vec<std::ops::Range<i64>> {
+/// that relay hears from `heard_from_ms` on. Its records end at `until_ms`. Returns the holes of 10 to 12 s.
+fn collect_holes_of_drained_site(heard_from_ms: i64, until_ms: i64) -> Vec<std::ops::Range<i64>> {
     let mut state = NodeState::default();
     let mut operations = vec![Operation::add_site("South")];
     for (name, address) in [("drained", "192.0.2.1:7400"), ("missing", "192.0.2.2:7400")] {
@@ -189,7 +189,7 @@ fn collect_holes_of_drained_site(heard_from_ms: i64) -> Vec<std::ops::Range<i64>
     });
     let coverage = vec![Coverage {
         relay: state.snapshot.topology.nodes.keys().next().unwrap().0,
-        until_ms: 20_000,
+        until_ms,
         presence: presence.into(),
         ..Coverage::default()
     }];
@@ -204,8 +204,14 @@ fn collect_holes_of_drained_site(heard_from_ms: i64) -> Vec<std::ops::Range<i64>
 
 #[test]
 fn a_drained_relay_stands_in_for_its_partner_only_while_it_hears_each_talker() {
-    assert_eq!(collect_holes_of_drained_site(0), []);
-    assert_eq!(collect_holes_of_drained_site(11_000), vec![10_000..11_000; 1]);
+    assert_eq!(collect_holes_of_drained_site(0, 20_000), []);
+    assert_eq!(collect_holes_of_drained_site(11_000, 20_000), vec![10_000..11_000; 1]);
+}
+
+#[test]
+fn a_drained_relay_does_not_stand_in_before_it_could_have_recorded_a_loss() {
+    assert_eq!(collect_holes_of_drained_site(0, 12_500), vec![10_000..12_000; 1]);
+    assert_eq!(collect_holes_of_drained_site(0, 15_000), []);
 }
 
 #[test]

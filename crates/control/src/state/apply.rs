@@ -373,7 +373,7 @@ impl State {
             self.publish_revocation(request);
         }
         self.schedules.records.insert(id.clone(), schedule);
-        self.schedules.finish_schedule(&id, result);
+        self.schedules.finish_schedule(request, &id, result);
         Ok(())
     }
 
@@ -392,7 +392,8 @@ impl State {
 
     pub(super) fn install_change(&mut self, request: &Request, applied: Applied) {
         let before = &self.snapshot;
-        let inverse = build_inverse(before, &applied).map(|inverse| inverse.encode().into());
+        let inverse = build_inverse(before, &applied, request.has_version_3_rules())
+            .map(|inverse| inverse.encode().into());
         if applied.affected.topology {
             let nodes = before.topology.nodes.keys().copied();
             self.removed_nodes

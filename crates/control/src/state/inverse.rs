@@ -5,8 +5,12 @@ use quayvox_routing::{Applied, Channel, ChannelId, SiteId, Snapshot, User, UserI
 
 /// Returns `None` if there is nothing to undo, or if the change altered a site, a node, a badge or a
 /// headset: certificates are bound to ids, which are never reused. Only its headset restores a
-/// sign-in or a call.
-pub(super) fn build_inverse(before: &Snapshot, applied: &Applied) -> Option<Change> {
+/// sign-in or a call. Without `keeps_links`, it builds an extended patch anew, as 0.2.0 does.
+pub(super) fn build_inverse(
+    before: &Snapshot,
+    applied: &Applied,
+    keeps_links: bool,
+) -> Option<Change> {
     if applied.affected.topology {
         return None;
     }
@@ -14,7 +18,7 @@ pub(super) fn build_inverse(before: &Snapshot, applied: &Applied) -> Option<Chan
     let mut builder = InverseBuilder { before, after, phases: Default::default() };
     for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
         builder.revert_channel(*id);
-        builder.revert_patch(*id);
+        builder.revert_patch(*id, keeps_links);
     }
     for id in &applied.affected.users {
         builder.revert_user(*id)?;
@@ -92,17 +96,28 @@ impl InverseBuilder<'_> {
         }
     }
 
-    /// Dissolves each patch that differs, and builds the earlier ones again. A patch is handled at
-    /// its first channel.
-    fn revert_patch(&mut self, id: ChannelId) {
+    /// Reduces each patch that differs to the largest earlier one in it, because a new link cuts the
+    /// bursts that cross it. Then builds the earlier ones again. A patch is handled at its first channel.
+    fn revert_patch(&mut self, id: ChannelId, keeps_links: bool) {
         let (before, after) = (self.before, self.after);
-        let [old, new] = [before, after].map(|side| {
+        let collect_links = |side: &Snapshot, id: ChannelId| {
             let links = side.channels.get(&id).into_iter().flat_map(|channel| &channel.patches);
             Vec::from_iter(links.map(|link| link.channel))
-        });
+        };
+        let [old, new] = [before, after].map(|side| collect_links(side, id));
         let is_first = |others: &[ChannelId]| old != new && others.first() > Some(&id);
         if is_first(&new) && !new.iter().all(|other| old.contains(other)) {
-            for other in &new {
+            let members = Vec::from_iter([id].into_iter().chain(new.iter().copied()));
+            let mut kept = vec![id];
+            for &member in members.iter().filter(|_| keeps_links) {
+                let mut group = collect_links(before, member);
+                group.retain(|other| members.contains(other));
+                group.push(member);
+                if group.len() > kept.len() {
+                    kept = group;
+                }
+            }
+            for other in members.iter().filter(|member| !kept.contains(member)) {
                 let channel = after.channels[other].name.to_string();
                 self.push(Phase::Unpatch, RemovePatch { channel });
             }

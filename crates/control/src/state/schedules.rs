@@ -1,6 +1,6 @@
 //! Scheduled changes. The state records the run, so a schedule applies exactly once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,6 +13,8 @@ use crate::*;
 const MAX_PENDING_COUNT: usize = 1000;
 const MAX_TOTAL_SIZE: usize = 128 << 20;
 const MAX_FINISHED_COUNT: usize = 200;
+/// Of the schedules that failed, and of those that hold operations back.
+const MAX_UNRESOLVED_COUNT: usize = MAX_PENDING_COUNT;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Schedules {
@@ -173,19 +175,26 @@ impl Schedules {
     }
 
     /// `id` must exist.
-    pub(super) fn finish_schedule(&mut self, id: &str, result: ScheduleResult) {
+    pub(super) fn finish_schedule(&mut self, request: &Request, id: &str, result: ScheduleResult) {
         let schedule = Arc::make_mut(self.records.get_mut(id).expect("the schedule exists"));
         (schedule.payload, schedule.name_ids) = (Bytes::new(), Bytes::new());
         schedule.result = Some(result);
-        let finished: Vec<_> = self
-            .records
-            .values()
-            .filter_map(|schedule| Some((schedule.result.as_ref()?.time_ms, &schedule.id)))
-            .collect();
-        if finished.len() > MAX_FINISHED_COUNT
-            && let Some(oldest) = finished.into_iter().min().map(|(_, id)| id.clone())
-        {
-            self.records.remove(&oldest);
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for schedule in self.records.values() {
+            let Some(result) = &schedule.result else { continue };
+            // Before version 3, a plain run could displace one that awaited a person.
+            let kind = [result.error.is_some(), result.held_back.is_some()]
+                .map(|is_unresolved| is_unresolved && request.has_version_3_rules());
+            groups.entry(kind).or_default().push((result.time_ms, schedule.id.clone()));
+        }
+        for (kind, finished) in groups {
+            let is_unresolved = kind.contains(&true);
+            let max_count = if is_unresolved { MAX_UNRESOLVED_COUNT } else { MAX_FINISHED_COUNT };
+            let max_excess_count = if request.has_version_3_rules() { usize::MAX } else { 1 };
+            let excess_count = finished.len().saturating_sub(max_count).min(max_excess_count);
+            for (_, oldest) in BTreeSet::from_iter(finished).into_iter().take(excess_count) {
+                self.records.remove(&oldest);
+            }
         }
     }
 

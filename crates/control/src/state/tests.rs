@@ -166,6 +166,27 @@ fn schedule_runs_once_and_stays_pending_after_a_conflict() {
 }
 
 #[test]
+fn later_runs_displace_no_schedule_that_failed_or_holds_operations_back() {
+    for (rules_version, expected_count) in [(3, 202), (2, 200)] {
+        let mut state = create_state();
+        for index in 0..300 {
+            let id = format!("{index:03}");
+            let schedule = ScheduledChange { id: id.clone(), ..Default::default() };
+            apply_command(&mut state, Command::Schedule(schedule)).unwrap();
+            let error = (index == 0).then(|| "failure".into());
+            let held_back = (index == 1).then(Default::default);
+            let run = ScheduledRun { id: id.clone(), error, held_back, ..Default::default() };
+            let request = Request::new(format!("run {id}"), Command::RunScheduled(run));
+            state.apply_request(&Request { rules_version, ..request }).unwrap();
+        }
+        let records = &state.schedules.records;
+        assert_eq!(records.len(), expected_count);
+        let is_listed = ["000", "001", "099", "100"].map(|id| records.contains_key(id));
+        assert_eq!(is_listed, [rules_version == 3, rules_version == 3, false, true]);
+    }
+}
+
+#[test]
 fn restore_starts_a_lineage_and_keeps_the_running_nodes() {
     let mut state = create_state();
     let backup = bytes::Bytes::from(state.encode());
@@ -278,6 +299,40 @@ fn inverse_restores_the_previous_routes() {
         }
     }
     assert!(undo_count > 5000);
+}
+
+/// Applies `patches` to the channels `a` to `d`, and undoes the last. Returns whether the undo kept
+/// each link that preceded it.
+fn check_undo_keeps_links(patches: &[[&str; 2]], rules_version: u32) -> bool {
+    let mut state = create_state();
+    apply_command(&mut state, &Change::from_iter(["a", "b", "c", "d"].map(Operation::add_channel)))
+        .unwrap();
+    let mut before = state.snapshot.clone();
+    for names in patches {
+        before = state.snapshot.clone();
+        let change =
+            Change::from(Operation::from(AddPatch { channels: names.map(String::from).into() }));
+        let request = Request { rules_version, ..Request::new(names.concat(), &change) };
+        state.apply_request(&request).unwrap();
+    }
+    let inverse = Change::decode(state.audit.last().unwrap().inverse.as_ref().unwrap()).unwrap();
+    let undone = state.snapshot.apply_change(&inverse).unwrap().snapshot;
+    before.channels.values().all(|channel| undone.channels[&channel.id].patches == channel.patches)
+}
+
+#[test]
+fn the_undo_of_a_patch_extension_keeps_the_earlier_links() {
+    for patches in [[["a", "b"], ["b", "c"]], [["b", "c"], ["a", "c"]], [["a", "c"], ["b", "c"]]] {
+        assert!(check_undo_keeps_links(&patches, 3), "{patches:?}");
+        assert!(!check_undo_keeps_links(&patches, 2), "{patches:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn the_undo_of_a_merge_keeps_the_links_of_both_patches() {
+    let patches = [["a", "b"], ["c", "d"], ["b", "c"]];
+    assert!(check_undo_keeps_links(&patches, 3), "known issue: one patch is built anew");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use quayvox_control::{
@@ -21,6 +22,7 @@ use crate::administration_archive::{self, AdministrationArchive};
 use crate::analysis::audit_format::{describe_record, write_csv};
 use crate::archive_verification::set_damaged_files_aside;
 use crate::handle::Input;
+use crate::route_archive::write_due_copy;
 
 pub const OVERDUE_MESSAGE: &str = "the control node cannot write to data_dir/audit-archive, and further \
                                    changes would lose audit records; free some space";
@@ -103,6 +105,7 @@ impl ArchiveProgress {
 
 pub fn archive_old_records(server: Arc<Server>) {
     let mut archive = Archive::new(server.data_directory.join(DIRECTORY_NAME), ARCHIVAL_THRESHOLD);
+    archive.data_directory = Some(server.data_directory.clone());
     let mut next_verification_at = Instant::now();
     loop {
         if Instant::now() >= next_verification_at {
@@ -128,6 +131,8 @@ pub fn archive_old_records(server: Arc<Server>) {
 #[derive(Default)]
 struct Archive {
     directory: PathBuf,
+    /// Where the [route archive](crate::route_archive) is written, if at all.
+    data_directory: Option<PathBuf>,
     /// See [`ARCHIVAL_THRESHOLD`].
     threshold: usize,
     archived_digests: HashSet<u64>,
@@ -154,7 +159,12 @@ impl Archive {
     fn archive_log(&mut self, audit: &AuditLog) -> ArchiveStatus {
         let result = self
             .write_due_segments(audit)
-            .and_then(|()| self.administration.write_due_records(&self.directory));
+            .and_then(|()| self.administration.write_due_records(&self.directory))
+            .and_then(|()| {
+                let Some(data_directory) = &self.data_directory else { return Ok(()) };
+                write_due_copy(data_directory, audit, self.threshold)
+                    .context("cannot write data_dir/route-archive")
+            });
         let is_overdue = audit
             .iter_segments_beyond(self.threshold * 3 / 2)
             .any(|segment| !self.archived_digests.contains(&segment.digest));

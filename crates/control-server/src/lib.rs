@@ -22,6 +22,7 @@ mod quality_store;
 mod recordings;
 #[cfg(test)]
 mod released_directory_tests;
+mod route_archive;
 mod route_expiry;
 mod routes;
 mod scheduled_work;

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use super::Answers;
 use super::route_history::RouteHistory;
 use super::timeline::Incident;
+use crate::route_archive::add_archived_routes;
 use crate::state::NodeState;
 
 fn apply_operations(state: &mut NodeState, time_ms: i64, operations: Value) {
@@ -246,4 +247,70 @@ fn a_channel_is_followed_through_an_undo_that_has_no_mark() {
     apply_operations(&mut state, 7000, rename);
     let history = RouteHistory::from_audit_log(&state, "Lift", &(2000..3000));
     assert!(history.epochs[0].is_recorded(), "known issue: the earlier id is not linked");
+}
+
+/// Crane gives its name to Gate at 5 s. Then the log drops that change, and is copied to `directory`
+/// as it grows.
+fn create_trimmed_state(directory: &std::path::Path) -> std::sync::Arc<NodeState> {
+    const MAX_SIZE: usize = 512 << 10;
+    let mut state = NodeState::default();
+    // A restore gives the log its first base.
+    let restore = Restore { backup: state.replicated.encode().into(), ..Restore::default() };
+    state.replicated.apply_request(&Request::new("restore", Command::Restore(restore))).unwrap();
+    let additions = ["Crane", "Gate"].map(|name| json!({"op": "add_channel", "name": name}));
+    apply_operations(&mut state, 1000, json!(additions));
+    let renames = [("Crane", "Old"), ("Gate", "Crane")]
+        .map(|(channel, name)| json!({"op": "update_channel", "channel": channel, "name": name}));
+    apply_operations(&mut state, 5000, json!(renames));
+    for index in 0..6000 {
+        let addition = json!([{"op": "add_user", "name": format!("{index:0100}")}]);
+        apply_operations(&mut state, 10_000 + index, addition);
+        state.replicated.trim_audit(MAX_SIZE);
+        crate::route_archive::write_due_copy(directory, &state.audit, MAX_SIZE / 2).unwrap();
+    }
+    state.snapshot_cache = Default::default();
+    assert!(state.audit.iter().next().unwrap().time_ms > 13_000);
+    state.into()
+}
+
+#[test]
+fn the_route_archive_has_the_routes_that_the_log_has_dropped() {
+    let directory = tempfile::tempdir().unwrap();
+    let state = create_trimmed_state(directory.path());
+    let read_history = |name, interval| {
+        add_archived_routes(directory.path(), state.clone(), &interval)
+            .map(|state| RouteHistory::from_audit_log(&state, name, &interval))
+    };
+    for name in ["Crane", "Old"] {
+        let history = read_history(name, 2000..3000).unwrap();
+        let id = history.epochs[0].channel.as_ref().unwrap().id;
+        assert_eq!(
+            (id, history.is_incomplete),
+            (state.snapshot.find_channel("Old").unwrap().id, false)
+        );
+    }
+    for start_ms in (10_000..15_500).step_by(250) {
+        let history = read_history("Crane", start_ms..start_ms + 300).unwrap();
+        let user_count = history.epochs[0].snapshot.users.len() as i64;
+        assert_eq!((user_count, history.is_incomplete), (start_ms - 9999, false));
+    }
+    for entry in directory.path().join("route-archive").read_dir().unwrap() {
+        std::fs::write(entry.unwrap().path(), "damaged").unwrap();
+    }
+    assert!(read_history("Crane", 2000..3000).is_err());
+    assert!(read_history("Crane", 15_900..15_950).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_node_without_the_route_archive_takes_no_other_channel() {
+    let [directory, successor] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let state = create_trimmed_state(directory.path());
+    let state = add_archived_routes(successor.path(), state, &(2000..3000)).unwrap();
+    let history = RouteHistory::from_audit_log(&state, "Crane", &(2000..3000));
+    let other = state.snapshot.find_channel("Crane").unwrap().id;
+    assert!(
+        history.iter_channels().all(|channel| channel.id != other),
+        "known issue: it takes Gate"
+    );
 }

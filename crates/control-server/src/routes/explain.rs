@@ -9,6 +9,7 @@ use quayvox_routing::{Operation, SiteId, Snapshot, User, UserId};
 use tokio::task::block_in_place;
 
 use super::prelude::*;
+use super::recordings::read_state_with_routes;
 use crate::analysis::audit_filter::AuditFilter;
 use crate::analysis::audit_format::describe_record;
 use crate::analysis::explanation::{RouteExplanation, explain_route};
@@ -33,7 +34,10 @@ async fn get_explanation(
     caller: Caller,
     Query(query): Query<ExplainQuery>,
 ) -> JsonResult<Explanation> {
-    let present = caller.read_state().await?;
+    let present = match query.at.map(Timestamp::as_millisecond) {
+        Some(time_ms) => read_state_with_routes(&caller, &(time_ms..time_ms)).await?,
+        None => caller.read_state().await?,
+    };
     let displaced = block_in_place(|| {
         let displaced = find_displaced_state(&present, query.at?.as_millisecond())?;
         let snapshot = find_snapshot_at(&displaced, query.at?, query.at?).ok()?;

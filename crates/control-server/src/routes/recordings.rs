@@ -21,6 +21,7 @@ use crate::recordings::archive::{write_archive, write_mix};
 use crate::recordings::narrator::{collect_incomplete_sites, parse_utc_offset};
 use crate::recordings::route_history::{RouteHistory, drop_foreign_records, find_displaced_state};
 use crate::recordings::timeline::{Incident, build_query, join_timelines};
+use crate::route_archive::add_archived_routes;
 
 const MAX_DURATION_HOURS: i64 = 2;
 /// Speech is at the recorders this long after its capture.
@@ -109,6 +110,16 @@ fn parse_interval(query: &TimelineQuery, now_ms: i64) -> HttpResult<Interval> {
     Err(HttpError::invalid(format!("{requirement}, got from {from} and until {until}")))
 }
 
+/// Returns the present state, with an audit log that reaches back to `interval` if the node has one.
+pub(super) async fn read_state_with_routes(
+    caller: &Caller,
+    interval: &Interval,
+) -> HttpResult<Arc<NodeState>> {
+    let state = caller.read_state().await?;
+    block_in_place(|| add_archived_routes(&caller.server.data_directory, state, interval))
+        .map_err(|error| HttpError::new(ErrorCode::Refused, format!("{error:#}")))
+}
+
 /// A part of a query's interval, with the state whose audit log has it.
 type HistoryPart = (Arc<NodeState>, RouteHistory, Interval);
 
@@ -169,7 +180,7 @@ async fn fetch_incidents(
     let get_time_ms = || caller.server.control.get_time().as_millisecond();
     let (interval, utc_offset) =
         (parse_interval(query, get_time_ms())?, parse_utc_offset(query.utc_offset_s)?);
-    let present = caller.read_state().await?;
+    let present = read_state_with_routes(caller, &interval).await?;
     let parts = block_in_place(|| split_history(&present, &query.channel, &interval));
     if parts.iter().all(|(_, history, _)| history.iter_channels().next().is_none()) {
         return Err(HttpError::new(

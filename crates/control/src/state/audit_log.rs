@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
 use prost::Message;
-use quayvox_routing::{Revision, Snapshot};
+use quayvox_routing::{DecodeError, Revision, Snapshot};
 
 use crate::{AuditRecord, AuditSegment};
 
@@ -24,6 +24,15 @@ pub struct AuditLog {
     pub(super) bases: OrdMap<Revision, Snapshot>,
     /// Displaced by new records, and not yet passed to the archive. They are not stored.
     displaced_segments: Vector<Arc<AuditSegment>>,
+}
+
+/// The segments of a log, and its encoded bases.
+#[derive(Message)]
+struct SegmentsRecord {
+    #[prost(message, repeated, tag = 1)]
+    segments: Vec<AuditSegment>,
+    #[prost(bytes = "vec", repeated, tag = 2)]
+    bases: Vec<Vec<u8>>,
 }
 
 impl AuditLog {
@@ -53,6 +62,30 @@ impl AuditLog {
             remaining_size -= segment.plain_size as usize;
             remaining_size + segment.plain_size as usize > size
         })
+    }
+
+    pub fn encode_segments(&self) -> Vec<u8> {
+        let segments = self.segments.iter().map(|segment| AuditSegment::clone(segment)).collect();
+        let bases = self.bases.values().map(|base| base.encode()).collect();
+        SegmentsRecord { segments, bases }.encode_to_vec()
+    }
+
+    /// Adds the part of a result of [`Self::encode_segments`] that precedes this log. It is for
+    /// reading only: the log then exceeds [`MAX_AUDIT_SIZE`], and differs between nodes.
+    pub fn prepend_segments(&mut self, encoded: &[u8]) -> Result<(), DecodeError> {
+        let SegmentsRecord { segments, bases } = SegmentsRecord::decode(encoded)?;
+        let Some(&(first, _)) = self.bases.get_min() else { return Ok(()) };
+        for base in bases {
+            let base = Snapshot::decode(&base)?;
+            self.bases.extend((base.revision < first).then_some((base.revision, base)));
+        }
+        for segment in segments.into_iter().rev() {
+            if segment.get_last_revision() <= first {
+                self.segments_size += segment.plain_size as usize;
+                self.segments.push_front(Arc::new(segment));
+            }
+        }
+        Ok(())
     }
 
     pub fn last(&self) -> Option<&Arc<AuditRecord>> {

@@ -1,0 +1,84 @@
+"""Four people talk in recorded channels. Afterwards Vessel is removed, Gate takes the name Crane, and
+Rail leaves its patch with Yard. Then 64 MiB of unrelated changes pass through the audit log. The
+recordings are minutes old, so each export must still have the same talker.
+
+--control makes only a few unrelated changes."""
+
+import json
+import time
+
+from recording_cluster import find_tone_intervals, run_scenario, wait_until
+
+TALKERS = {
+    "Anna": ("Crane", 500),
+    "Bo": ("Gate", 900),
+    "Cy": ("Vessel", 1400),
+    "Di": ("Rail", 2000),
+}
+EXPECTED = {"Crane": ["Anna"], "Gate": ["Bo"], "Vessel": ["Cy"], "Yard": ["Di"]}
+TIMEOUT = ["--timeout-ms", "100000"]
+
+
+def list_talkers(cluster, channel, from_s, until_s):
+    """Returns the names of the talkers in the export, or the error message."""
+    try:
+        _, path = cluster.export_recording(channel, from_s, until_s)
+    except AssertionError as error:
+        return str(error).split("error: ")[-1].strip()
+    return [
+        name
+        for name, (_, frequency_hz) in TALKERS.items()
+        if any(end - start > 0.3 for start, end in find_tone_intervals(path, frequency_hz, 1500))
+    ]
+
+
+def fill_audit_log(cluster, batch_count):
+    """Returns whether the oldest records have left the log. One batch takes about 2 MiB."""
+    names = [f"{index:04} {'x' * 120}" for index in range(2000)]
+    additions = [{"op": "add_user", "name": name} for name in names]
+    mutes = [{"op": op, "user": name} for name in names for op in ("mute", "unmute")] * 4
+    for operations in [additions] + [mutes] * batch_count:
+        batch = json.dumps({"operations": operations})
+        assert wait_until(
+            lambda: (
+                not cluster.run_ctl(
+                    "apply", "-", *TIMEOUT, check=False, standard_input=batch
+                ).returncode
+            ),
+            120,
+        )
+        if "gap:" in cluster.run_ctl("audit", "--before", "3", *TIMEOUT).stdout:
+            return True
+    return False
+
+
+def run_case(cluster, is_control):
+    for channel in EXPECTED:
+        cluster.run_ctl("channel", "add", channel, "--recorded")
+    cluster.run_ctl("channel", "add", "Rail")
+    cluster.run_ctl("patch", "add", "Rail", "Yard")
+    headsets = []
+    for name, (channel, frequency_hz) in TALKERS.items():
+        cluster.add_user(name, channel)
+        headsets.append(cluster.start_headset(name, frequency_hz, ["--talk", "ptt"]))
+    time.sleep(3)
+    from_s = time.time() - 1
+    for headset in headsets:
+        headset.talk(1.5)
+    time.sleep(2)
+    until_s = time.time()
+    cluster.run_ctl("channel", "remove", "Vessel")
+    cluster.run_ctl("channel", "update", "Crane", "--name", "Old crane")
+    cluster.run_ctl("channel", "update", "Gate", "--name", "Crane")
+    cluster.run_ctl("patch", "remove", "Rail")
+
+    def export_channels():
+        return {name: list_talkers(cluster, name, from_s, until_s) for name in EXPECTED}
+
+    assert wait_until(lambda: export_channels() == EXPECTED), export_channels()
+    assert fill_audit_log(cluster, 2 if is_control else 60) != is_control
+    actual = export_channels()
+    return actual != EXPECTED and f"expected {EXPECTED}, got {actual}"
+
+
+run_scenario(run_case, {"north": ["control-1", "relay-1", "relay-2", "recorder-1", "recorder-2"]})

@@ -183,7 +183,7 @@ impl Controls {
         let sender = senders.filter(is_named).max_by_key(|sender| {
             let open = alerts.iter().find(|alert| alert.id.user == sender.0);
             let is_last = Some(*sender) == self.directory.last_alert_sender;
-            (open.is_some(), is_last, open.map(|alert| Reverse(alert.age_ms)))
+            (open.map(|alert| Reverse(alert.age_ms)), is_last)
         });
         let sender = sender.context("there is no such emergency that this user may answer")?;
         engine.answer_emergency(now, sender).context("cannot answer")

@@ -287,6 +287,8 @@ impl Headset {
         self.divert_talk(Some(Diversion::Channel(call.channel)));
         if call.state == CallState::Ringing {
             self.submit_request(now, RequestAction::AnswerCall(call.channel.0));
+        } else {
+            self.update_routes(now);
         }
         Ok(())
     }

@@ -128,9 +128,10 @@ impl Emergencies {
         entries.map(|entry| &entry.alert).filter(|alert| alert.is_open())
     }
 
-    /// Returns one open alert of each sender.
+    /// Returns the newest open alert of each sender.
     pub fn collect_open_by_sender(&self, now: LocalTime) -> Vec<Alert> {
         let mut alerts = Vec::from_iter(self.iter_open().map(|alert| alert.build_message(now)));
+        alerts.sort_by_key(|alert| (alert.id.user, alert.age_ms));
         alerts.dedup_by_key(|alert| alert.id.user);
         alerts
     }

@@ -40,7 +40,9 @@ impl Coordinator {
             && session.alert_limiter.try_acquire(now)
         {
             let truncate_name = |name: &str| name.chars().take(MAX_NAME_LENGTH).collect();
-            let sender = snapshot.users.get(&UserId(id.user));
+            // A pooled device's label stands for a holder who was removed before the alert arrived.
+            let device = snapshot.users.get(&subject).filter(|_| offer.user_name.is_empty());
+            let sender = snapshot.users.get(&UserId(id.user)).or(device);
             let has_site = snapshot.topology.sites.contains_key(&SiteId(offer.site));
             let alert = Alert {
                 user_name: truncate_name(sender.map_or(&offer.user_name, |user| &user.name)),

@@ -6,6 +6,7 @@ use anyhow::Context as _;
 use quayvox_api::Request;
 use quayvox_api::types::*;
 use quayvox_node::Credentials;
+use quayvox_node::files::get_parent_directory;
 use quayvox_node::pki::TlsCredentials;
 use quayvox_routing::operation::{AddUser, RemoveUser, RevokeHeadset, UpdateUser};
 use quayvox_routing::{Change, Operation, qualify_name};
@@ -209,6 +210,9 @@ pub async fn issue_credentials(
         directory.is_none_or(Path::is_dir) && !output.is_dir(),
         "--output must be a file in an existing directory, got {output:?}"
     );
+    // The request revokes a pooled device's earlier unit.
+    tempfile::NamedTempFile::new_in(get_parent_directory(output))
+        .with_context(|| format!("cannot write {}", output.display()))?;
     let body = CredentialsRequest { key: context.key.clone(), users: vec![name] };
     let request = Request::post_json("/v1/credentials", &body);
     let IssuedCredentials { version, ca_certificate, topology, mut headsets } =
@@ -218,7 +222,13 @@ pub async fn issue_credentials(
     let site = site.or(topology.sites.keys().next().copied()).unwrap_or_default();
     let lineage = topology.revision.lineage;
     let tls = TlsCredentials { ca_certificate, certificate, private_key };
-    Credentials::new(&user_name, site, topology.into(), tls).save(output)?;
+    Credentials::new(&user_name, site, topology.into(), tls).save(output).map_err(|error| {
+        // Reported as unknown, because the same command with the same key completes the work.
+        let cause = anyhow::Error::from(error);
+        quayvox_api::RequestError::Unknown(format!(
+            "version {version} enrolled the headset, but {cause:#}"
+        ))
+    })?;
     context.report_change(Acknowledgement { version, lineage, key: body.key }).await
 }
 

@@ -1,11 +1,12 @@
-"""Four people talk in recorded channels. Afterwards Vessel is removed, Gate takes the name Crane, and
-Rail leaves its patch with Yard. Then 64 MiB of unrelated changes pass through the audit log. The
-recordings are minutes old, so each export must still have the same talker.
+"""Four people talk in recorded channels. Afterwards Vessel is removed, Gate takes the name Crane,
+and Rail leaves its patch with Yard. Then 64 MiB of unrelated changes pass through the audit log.
+The recordings are minutes old, so each export must still have the same talker.
 
 --control makes only a few unrelated changes."""
 
 import json
 import time
+from functools import partial
 
 from recording_cluster import find_tone_intervals, run_scenario, wait_until
 
@@ -32,6 +33,10 @@ def list_talkers(cluster, channel, from_s, until_s):
     ]
 
 
+def apply_batch(cluster, batch):
+    return not cluster.run_ctl("apply", "-", *TIMEOUT, check=False, standard_input=batch).returncode
+
+
 def fill_audit_log(cluster, batch_count):
     """Returns whether the oldest records have left the log. One batch takes about 2 MiB."""
     names = [f"{index:04} {'x' * 120}" for index in range(2000)]
@@ -39,14 +44,7 @@ def fill_audit_log(cluster, batch_count):
     mutes = [{"op": op, "user": name} for name in names for op in ("mute", "unmute")] * 4
     for operations in [additions] + [mutes] * batch_count:
         batch = json.dumps({"operations": operations})
-        assert wait_until(
-            lambda: (
-                not cluster.run_ctl(
-                    "apply", "-", *TIMEOUT, check=False, standard_input=batch
-                ).returncode
-            ),
-            120,
-        )
+        assert wait_until(partial(apply_batch, cluster, batch), 120)
         if "gap:" in cluster.run_ctl("audit", "--before", "3", *TIMEOUT).stdout:
             return True
     return False

@@ -1,5 +1,5 @@
-"""`ctl device credentials` cannot write to a read-only directory, and exits with 1, which means that nothing
-changed. The device's running unit must then still be enrolled, and keep its holder.
+"""`ctl device credentials` cannot write to a read-only directory, and exits with 1, so
+nothing changed. The device's running unit must then still be enrolled, and keep its holder.
 
 --control names an output directory that does not exist, which `ctl` detects first."""
 

@@ -53,6 +53,13 @@ impl Transition {
         self.base == revision && !self.record.as_ref().is_some_and(|record| record.is_recovered())
     }
 
+    fn may_rename_users(&self) -> bool {
+        self.record.as_ref().is_none_or(|record| {
+            let operations = record.delta.decode_change().unwrap_or_default().operations;
+            operations.iter().any(|operation| matches!(operation, Operation::UpdateUser(_)))
+        })
+    }
+
     pub fn apply_to_snapshot(&self, state: &NodeState, before: &Snapshot) -> Option<Snapshot> {
         let applied =
             self.record.as_ref().and_then(|record| before.apply_delta(&record.delta).ok());
@@ -205,7 +212,7 @@ pub fn drop_foreign_records(state: &NodeState, interval: &Interval, answers: &mu
     }
 }
 
-/// An interval in which the channel, its patch and the topology did not change.
+/// An interval in which the channel, its patch, the names of its audience and the topology did not change.
 pub struct Epoch {
     pub interval: Interval,
     pub snapshot: Snapshot,
@@ -222,6 +229,14 @@ impl Epoch {
 
     pub fn collect_audience(&self) -> BTreeSet<UserId> {
         self.channel.iter().flat_map(|channel| self.snapshot.iter_audience(channel)).collect()
+    }
+
+    /// Returns whether a user in the audience has another name in `later`.
+    fn has_renamed_user(&self, later: &Snapshot) -> bool {
+        self.collect_audience().iter().any(|id| {
+            let [old, new] = [&self.snapshot, later].map(|side| side.users.get(id));
+            old.map(|user| &user.name) != new.map(|user| &user.name)
+        })
     }
 }
 
@@ -326,6 +341,7 @@ impl RouteHistory {
                 (find_channel(&snapshot), epochs.last_mut().expect("not empty"));
             let mut patched = channel.iter().flat_map(|channel| &channel.patches);
             if channel != previous.channel
+                || transition.may_rename_users() && previous.has_renamed_user(&snapshot)
                 || snapshot.topology.revision != previous.snapshot.topology.revision
                 || patched.any(|link| {
                     snapshot.channels.get(&link.channel)

@@ -314,3 +314,24 @@ fn a_node_without_the_route_archive_takes_no_other_channel() {
         "known issue: it takes Gate"
     );
 }
+
+#[test]
+fn a_listener_has_the_name_of_each_time() {
+    let mut state = NodeState::default();
+    let operations = json!([
+        {"op": "add_channel", "name": "Crane"},
+        {"op": "add_user", "name": "Anna"},
+        {"op": "join", "user": "Anna", "channel": "Crane", "listen_only": true},
+    ]);
+    apply_operations(&mut state, 1000, operations);
+    apply_operations(
+        &mut state,
+        3000,
+        json!([{"op": "update_user", "user": "Anna", "name": "Bo"}]),
+    );
+    let (interval, user) = (2000..5000, state.snapshot.find_user("Bo").unwrap().id.0);
+    let history = RouteHistory::from_audit_log(&state, "Crane", &interval);
+    let (answers, utc_offset) = (Answers::default(), jiff::tz::Offset::UTC);
+    let incident = Incident { state: state.into(), history, answers, interval, utc_offset };
+    assert_eq!([2500, 4000].map(|time_ms| incident.get_user_name(user, time_ms)), ["Anna", "Bo"]);
+}

@@ -1034,3 +1034,42 @@ fn a_close_before_a_reconnection_does_not_hide_a_later_loss() {
     testbed.advance_millis(1700);
     assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
 }
+
+#[test]
+fn a_new_speak_right_of_either_end_alarms_for_a_listener_lost_before() {
+    for new_speaker in ["user-2", "user-3"] {
+        let mut testbed = start_lift(4, 0);
+        testbed.apply_change(
+            ["user-2", "user-3"].map(|user| Operation::join_channel(user, "crane", true)),
+        );
+        testbed
+            .apply_change(["user-2", "user-3"].map(|user| Operation::leave_channel(user, "crew")));
+        testbed.advance_millis(3000);
+        testbed.set_link_state(3, LinkState::Down);
+        testbed.advance_millis(20_000);
+        testbed.apply_change([Operation::join_channel("user-1", "crane", true)]);
+        testbed.advance_millis(2000);
+        assert_eq!(count_member_cues(&testbed, THIRD)[0], 0);
+        testbed.apply_change([Operation::join_channel(new_speaker, "crane", false)]);
+        testbed.advance_millis(2000);
+        assert_eq!(list_lost_members(&testbed, THIRD), ["user-3"], "{new_speaker}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_listener_is_warned_of_the_only_speaker_who_returns_to_the_lift_during_a_cut() {
+    let mut testbed = start_lift(2, 0);
+    testbed.apply_change([
+        Operation::join_channel("user-1", "crane", true),
+        Operation::join_channel("user-0", "crew", false),
+    ]);
+    testbed.advance_millis(1000);
+    testbed.clients[SIGNALLER].engine.select_channel(CREW).unwrap();
+    testbed.advance_millis(3000);
+    testbed.set_link_state(SIGNALLER, LinkState::Down);
+    testbed.clients[SIGNALLER].engine.select_channel(CRANE).unwrap();
+    testbed.clients[SIGNALLER].engine.press_talk(testbed.now).unwrap();
+    testbed.advance_millis(4000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"], "known issue: no member alarm");
+}

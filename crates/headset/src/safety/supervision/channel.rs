@@ -48,8 +48,6 @@ struct Departure {
 pub(super) struct OwnState {
     pub user: UserId,
     pub role: MemberRole,
-    /// Whether muted or not.
-    pub has_speak_right: bool,
     /// Until then, the link alarm explains a member's silence.
     pub alarms_from: LocalTime,
 }
@@ -79,6 +77,8 @@ pub(super) struct SupervisedChannel {
     present_users: Vec<UserId>,
     /// Those of `present_users` who may speak, except this headset's user.
     present_speakers: Vec<UserId>,
+    /// The users who may speak in the latest view.
+    view_speakers: BTreeSet<UserId>,
     /// `Reachability::faulty_members` of the latest report, without those whose earpiece works.
     earpiece_lost_users: Vec<u32>,
     /// `Reachability::browser_members` of the latest report.
@@ -324,6 +324,17 @@ impl SupervisedChannel {
                 self.members[index].role = MemberRole::Listener;
             }
         }
+        let speakers = channel.speakers.keys().copied().filter(|user| may_speak(channel, *user));
+        let previous_speakers = std::mem::replace(&mut self.view_speakers, speakers.collect());
+        // A lost member cannot announce a new speak right.
+        for member in self.members.iter_mut().filter(|member| !member.has_recent_record(now)) {
+            if (member.role, member.is_browser) == (MemberRole::Listener, false)
+                && may_speak(channel, member.user)
+                && !previous_speakers.contains(&member.user)
+            {
+                member.role = MemberRole::Speaker;
+            }
+        }
     }
 
     /// Removes the members who have left the channel, and expects a record of each new user.
@@ -531,9 +542,8 @@ impl SupervisedChannel {
                 report_change(member.user, MemberChange::Lost);
             }
         }
-        // The wearer may speak on this channel again, and must then be warned.
-        let own =
-            if own.has_speak_right { OwnState { role: MemberRole::Speaker, ..own } } else { own };
+        // The wearer may become a speaker on this channel, and must then be warned.
+        let own = OwnState { role: MemberRole::Speaker, ..own };
         self.members.retain(|member| {
             let is_expected =
                 own.supervises_member(member) && member.alarm != AlarmState::Acknowledged;
@@ -644,12 +654,7 @@ mod tests {
     #[test]
     fn only_a_newer_report_that_omits_a_joiner_ends_its_supervision() {
         let (start, slice) = (LocalTime::MIN_START, ChannelSlice::default());
-        let own = OwnState {
-            user: UserId(1),
-            role: MemberRole::Speaker,
-            has_speak_right: true,
-            alarms_from: start,
-        };
+        let own = OwnState { user: UserId(1), role: MemberRole::Speaker, alarms_from: start };
         let build_report = |version, members: &[u32]| Reachability {
             revision: Some(Revision::new(1, version).into()),
             members: members.into(),

@@ -149,8 +149,7 @@ impl Supervision {
                 Some(selected) if selected == channel => MemberRole::Speaker,
                 Some(_) => MemberRole::OtherChannelSelected,
             };
-            let has_speak_right = view.get_speak_right(view.user.id, channel).is_some();
-            OwnState { user: view.user.id, role, has_speak_right, alarms_from }
+            OwnState { user: view.user.id, role, alarms_from }
         }
     }
 

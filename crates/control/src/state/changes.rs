@@ -202,6 +202,13 @@ impl SiteLimit<'_> {
     }
 }
 
+/// From rules version 3, the automatic sizing of sites, which any change can cause, is no such edit.
+pub(super) fn has_topology_edit(applied: &Applied, has_version_3_rules: bool) -> bool {
+    let is_sizing = |change: Change| !change.operations.iter().any(Operation::changes_topology);
+    applied.affected.topology
+        && !(has_version_3_rules && applied.delta.decode_change().is_ok_and(is_sizing))
+}
+
 /// Checks the change's effect instead of its operations, which can rename what they refer to.
 fn check_sites(
     request: &Request,
@@ -212,7 +219,7 @@ fn check_sites(
     if request.sites.is_empty() {
         return Ok(());
     }
-    if applied.affected.topology {
+    if has_topology_edit(applied, request.has_version_3_rules()) {
         let message =
             format!("{:?} is limited to sites, and may not change sites or nodes", request.actor);
         return Err(RejectionKind::Forbidden.with_message(message));

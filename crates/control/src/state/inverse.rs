@@ -3,22 +3,24 @@
 use quayvox_routing::operation::*;
 use quayvox_routing::{Applied, Channel, ChannelId, SiteId, Snapshot, User, UserId, UserKind};
 
+use super::changes::has_topology_edit;
+
 /// Returns `None` if there is nothing to undo, or if the change altered a site, a node, a badge or a
 /// headset: certificates are bound to ids, which are never reused. Only its headset restores a
-/// sign-in or a call. Without `keeps_links`, it builds an extended patch anew, as 0.2.0 does.
+/// sign-in or a call. Before rules version 3, it builds an extended patch anew.
 pub(super) fn build_inverse(
     before: &Snapshot,
     applied: &Applied,
-    keeps_links: bool,
+    has_version_3_rules: bool,
 ) -> Option<Change> {
-    if applied.affected.topology {
+    if has_topology_edit(applied, has_version_3_rules) {
         return None;
     }
     let after = &applied.snapshot;
     let mut builder = InverseBuilder { before, after, phases: Default::default() };
     for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
         builder.revert_channel(*id);
-        builder.revert_patch(*id, keeps_links);
+        builder.revert_patch(*id, has_version_3_rules);
     }
     for id in &applied.affected.users {
         builder.revert_user(*id)?;

@@ -37,6 +37,9 @@ impl State {
         }
         let keeps_backup_credentials = restore.restores_removed_users && !is_ancestor;
         let mut snapshot = running.snapshot.restore_routes(&restored.snapshot, lineage);
+        if request.has_version_3_rules() {
+            snapshot.update_active_relay_counts();
+        }
         let displaced_index = self.displaced_headsets.iter().position(|displaced| {
             self.shares_credential(&restored) && displaced.covers_backup(&restored.snapshot)
         });

@@ -186,6 +186,46 @@ fn later_runs_displace_no_schedule_that_failed_or_holds_operations_back() {
     }
 }
 
+fn get_active_relay_count(state: &State) -> Option<u32> {
+    state.snapshot.topology.find_site("north").unwrap().active_relay_count
+}
+
+/// The north site has four relays, one of them a spare, and 2,501 users: it is due to be resized.
+fn create_undersized_state() -> State {
+    let mut state = create_state();
+    let add_user = |index| {
+        let (name, site) = (format!("user{index}"), Some("north".into()));
+        Operation::from(AddUser { name, site, ..Default::default() })
+    };
+    let relays = (2..6).map(|id| build_add_node(id, Role::Relay));
+    apply_command(&mut state, &Change::from_iter(relays.chain((0..2499).map(add_user)))).unwrap();
+    apply_command(&mut state, &Change::from(add_user(2499))).unwrap();
+    assert_eq!(get_active_relay_count(&state), Some(3));
+    state
+}
+
+#[test]
+fn a_change_that_resizes_a_site_needs_no_further_right_and_can_be_undone() {
+    let mut state = create_undersized_state();
+    let joins =
+        (0..200).map(|index| Operation::join_channel(&format!("user{index}"), "crane", false));
+    apply_at_sites(&mut state, &[0], &Change::from_iter(joins)).unwrap();
+    assert_eq!(get_active_relay_count(&state), None);
+    let inverse = Change::decode(state.audit.last().unwrap().inverse.as_ref().unwrap()).unwrap();
+    apply_at_sites(&mut state, &[0], &inverse).unwrap();
+    let addition = Change::from(build_add_node(6, Role::Relay));
+    assert_eq!(apply_at_sites(&mut state, &[0], &addition), Err(Forbidden));
+}
+
+#[test]
+fn a_restore_sizes_the_sites() {
+    let mut state = create_undersized_state();
+    let restore = Restore { backup: state.encode().into(), ..Default::default() };
+    apply_command(&mut state, Command::Restore(restore)).unwrap();
+    assert_eq!(get_active_relay_count(&state), None);
+    assert_eq!(state.snapshot.topology.revision, state.snapshot.revision);
+}
+
 #[test]
 fn restore_starts_a_lineage_and_keeps_the_running_nodes() {
     let mut state = create_state();

@@ -65,6 +65,11 @@ impl Snapshot {
         {
             return;
         }
+        self.update_active_relay_counts();
+    }
+
+    /// Sets the automatic `active_relay_count` of each site from its users.
+    pub fn update_active_relay_counts(&mut self) {
         let (topology, mut user_counts) = (self.topology.clone(), BTreeMap::<_, usize>::new());
         self.iter_users(UserKind::Person)
             .for_each(|user| *user_counts.entry(user.site).or_default() += 1);

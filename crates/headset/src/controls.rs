@@ -329,10 +329,20 @@ impl Headset {
     }
 
     /// The user's other headset does not hear this one, so only the one in the call can judge an
-    /// answered call.
+    /// answered call. If the user has several, the other party or the control group ends it.
     pub(crate) fn end_idle_call(&mut self, now: LocalTime) {
         if self.transmitter.get_diversion().is_some_and(Diversion::is_call) {
-            self.hang_up(now);
+            let is_active =
+                self.call.get_status().is_some_and(|call| call.state == CallState::Active);
+            let has_other_headset = self.get_routes().is_some_and(|view| {
+                view.user.headsets.len() + usize::from(view.user.device.is_some()) > 1
+            });
+            if is_active && has_other_headset {
+                self.divert_talk(None);
+                self.update_routes(now);
+            } else {
+                self.hang_up(now);
+            }
         } else if let Some(call) = self.call.get_status()
             && call.state == CallState::Ringing
         {

@@ -2,12 +2,13 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::Shutdown;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context as _, anyhow};
 use crossbeam_channel::Receiver;
@@ -19,6 +20,8 @@ use crate::notice::Notice;
 const MAX_LINE_LENGTH: usize = 1024;
 const MAX_CONNECTION_COUNT: usize = 16;
 const MAX_PENDING_REPLY_COUNT: usize = 256;
+/// A caller whose socket stays full for this long gets no further replies. Its commands still apply.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Waits for the reply to one command.
 type PendingReply = Box<dyn FnOnce() -> Notice + Send>;
@@ -109,7 +112,11 @@ impl ControlSocket {
                 }
                 let context = context.clone();
                 thread::spawn(move || {
-                    serve_commands(&stream, &context, |reply| write_notice(&stream, &reply))
+                    stream.set_write_timeout(Some(REPLY_TIMEOUT))?;
+                    serve_commands(&stream, &context, |reply| {
+                        write_notice(&stream, &reply)
+                            .inspect_err(|_| _ = stream.shutdown(Shutdown::Write))
+                    })
                 });
             }
         });

@@ -441,3 +441,20 @@ fn a_call_outlasts_a_change_of_holder_after_a_rename_or_during_a_restart() {
     });
     assert_eq!(results, [[CALLER]; 2]);
 }
+
+#[test]
+fn an_idle_headset_does_not_end_the_call_that_its_user_continues_on_another() {
+    let mut testbed = start_answered_call();
+    let second = testbed.clients.len();
+    testbed.add_second_headset(CALLEE);
+    testbed.advance_millis(2000);
+    testbed.clients[second].engine.answer_call(testbed.now).unwrap();
+    for _ in 0..2 {
+        testbed.advance_millis(20_000);
+        assert_eq!(testbed.find_listeners(second), [CALLER]);
+    }
+    assert_eq!(testbed.clients[CALLEE].find_cue_times(Cue::CallEnded).len(), 1);
+    assert_eq!(testbed.find_listeners(CALLEE), [DRIVER]);
+    testbed.advance_millis(31_000);
+    assert_eq!(count_calls(&testbed), 0);
+}

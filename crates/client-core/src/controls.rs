@@ -228,7 +228,7 @@ impl Controls {
             version: status.applied.map(|revision| revision.version.0),
             muted: view.is_some_and(|view| view.user.muted),
             talk_mode: engine.get_talk_mode().into(),
-            has_talk_channel: status.talk_channel.is_some(),
+            has_talk_channel: status.talk_channel.is_some() || engine.is_call_pending(),
             is_talking: status.is_talking,
             volume_percent: engine.get_volume().get_percent(None),
             input_level: status.input_level,

@@ -166,7 +166,7 @@ pub struct ClientStatus {
     pub muted: bool,
     pub talk_mode: TalkOption,
     pub is_talking: bool,
-    /// A channel is selected, or a call or an emergency has the next burst.
+    /// A channel is selected, or a call, even a requested one, or an emergency has the next burst.
     #[serde(skip)]
     pub has_talk_channel: bool,
     pub channels: Vec<ChannelStatus>,

@@ -309,6 +309,11 @@ impl Headset {
         }
     }
 
+    /// Returns whether the talk button waits for a call that the control group has not started yet.
+    pub fn is_call_pending(&self) -> bool {
+        self.transmitter.get_diversion() == Some(Diversion::Pending)
+    }
+
     fn is_ringing(&self) -> bool {
         self.call.get_status().is_some_and(|call| call.state == CallState::Ringing)
     }

@@ -61,7 +61,8 @@ pub struct RosterAcknowledgement {
     /// With `is_empty`, an earlier change to a listed user that is not yet in effect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lagging_version: Option<Version>,
-    /// The users who keep a newer change instead of their row. Null in the answer to a retry.
+    /// The users who keep a newer change instead of their row. Null in the answer to a retry
+    /// that lacks `base_version` or `skip_conflicts`.
     pub skipped_users: Option<BTreeSet<String>>,
     /// The held-back moves that the roster has cancelled. Omitted in the answer to a retry.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -334,13 +334,29 @@ async fn apply_roster(
             ..acknowledge(revision, skipped_users)
         }))
     };
+    // Plans the roster again, on the routes that its first attempt met.
+    let derive_skipped_users = |before: Revision| {
+        let version = query.base_version.filter(|_| query.skip_conflicts)?;
+        block_in_place(|| {
+            let mut state = NodeState::clone(&caller.get_state());
+            let base = find_base_snapshot(&caller, &state, Version(version)).ok()?;
+            state.replicated.snapshot = state.snapshot_cache.rebuild_snapshot(&state, before)?;
+            Some(query.plan_previewed_change(&caller, &roster, &base, &state).ok()?.1)
+        })
+    };
     // Both commands only return the key's stored result, if they match it.
     let fetch_earlier_result = async || match caller.submit_command(&key, template.clone()).await {
         Ok(revision) => {
             authorize_retry(&caller, &caller.get_state(), revision.version)?;
-            Ok(Json(acknowledge(revision, None)))
+            let before = Revision::new(revision.lineage.0, revision.version.0.saturating_sub(1));
+            Ok(Json(acknowledge(revision, derive_skipped_users(before))))
         }
-        Err(error) => submit_empty_roster(None, BTreeMap::new()).await.or(Err(error)),
+        Err(error) => {
+            let Json(answer) = submit_empty_roster(None, BTreeMap::new()).await.or(Err(error))?;
+            let Acknowledgement { lineage, version, .. } = answer.acknowledgement;
+            let skipped_users = derive_skipped_users(Revision { lineage, version });
+            Ok(Json(RosterAcknowledgement { skipped_users, ..answer }))
+        }
     };
 
     let state = caller.read_state().await?;

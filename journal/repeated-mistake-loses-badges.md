@@ -6,6 +6,7 @@
 
 **Cause.** The second restore is not marked as foreign, so it counts as a repair.
 
-**Fix.** Open; none was built. It needs a stored flag in the record of displaced credentials. The earlier fix stays, because a removed user's working badge is worse than a badge that must be assigned again.
+**Fix.** Each record of displaced credentials has a stored flag, which the restore of a backup that is no ancestor sets. Only then does the last restore count as a repair.
+The flag is a new field that only a cluster with a foreign restore writes.
 
-**Tests.** The expected failure `evidence/repeated-mistake-loses-badges`.
+**Tests.** `evidence/repeated-mistake-loses-badges`, an expected failure before.

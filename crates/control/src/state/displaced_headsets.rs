@@ -9,9 +9,9 @@ use super::has_reached_revision;
 use crate::{Badges, State};
 
 /// Holds the routes before that restore, without the headsets that it kept, which can be revoked later,
-/// and the badges before it.
+/// the badges before it, and whether a backup that is no ancestor has been restored since.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct DisplacedHeadsets(pub Snapshot, pub Badges);
+pub(super) struct DisplacedHeadsets(pub Snapshot, pub Badges, pub bool);
 
 impl DisplacedHeadsets {
     /// Each is a copy of the routes, so the state drops the oldest past it.
@@ -26,7 +26,7 @@ impl DisplacedHeadsets {
                 .retain(|id| !restored.is_enrolled(*user, *id));
         }
         let has_credential = |user: &Arc<User>| !user.headsets.is_empty() || user.badge_serial > 0;
-        displaced.users.values().any(has_credential).then(|| Self(displaced, badges.clone()))
+        displaced.users.values().any(has_credential).then(|| Self(displaced, badges.clone(), false))
     }
 
     /// `backup` must be this cluster's, because other clusters have the same lineage numbers.

@@ -101,6 +101,9 @@ struct StateRecord {
     /// In the order of `displaced_headsets`.
     #[prost(message, repeated, tag = 121)]
     displaced_badges: Vec<StoredBadges>,
+    /// In the same order.
+    #[prost(bool, repeated, tag = 122)]
+    repair_flags: Vec<bool>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -178,6 +181,7 @@ impl State {
             displaced_badges: (self.displaced_headsets.iter())
                 .map(|displaced| displaced.1.to_stored().unwrap_or_default())
                 .collect(),
+            repair_flags: self.displaced_headsets.iter().map(|displaced| displaced.2).collect(),
             displaced_logs: self.displaced_logs.clone().into_iter().collect(),
             cancellations: Some(Cancellations::clone(&self.cancellations))
                 .filter(|cancellations| *cancellations != Cancellations::default()),
@@ -216,9 +220,12 @@ impl State {
             record.audit_segments.into_iter().partition(AuditSegment::is_intact);
         segments.extend(intact);
         let mut displaced_badges = record.displaced_badges.into_iter();
+        let mut repair_flags = record.repair_flags.into_iter();
         let displaced = record.displaced_headsets.iter().map(|bytes| {
             let badges = displaced_badges.next().unwrap_or_default().into();
-            Snapshot::decode(bytes).map(|routes| Arc::new(DisplacedHeadsets(routes, badges)))
+            let is_repaired = repair_flags.next().unwrap_or(true);
+            Snapshot::decode(bytes)
+                .map(|routes| Arc::new(DisplacedHeadsets(routes, badges, is_repaired)))
         });
         let mut state = Self {
             snapshot: Snapshot::decode(&record.snapshot)?,

@@ -71,6 +71,10 @@ impl State {
                 DisplacedHeadsets::new(&self.snapshot, &self.badges, &snapshot).map(Arc::new),
             );
             records.drain(..records.len().saturating_sub(DisplacedHeadsets::MAX_COUNT));
+        } else if !is_ancestor {
+            for displaced in &mut restored.displaced_headsets {
+                Arc::make_mut(displaced).2 = true;
+            }
         }
         restored.badges.keep_running_badges(
             &mut snapshot,
@@ -79,12 +83,15 @@ impl State {
         );
         if let Some(displaced) = displaced.filter(|_| !is_ancestor) {
             let last_restore = self.iter_restores().last();
+            // A repeated restore of another cluster's backup is of an ancestor, and has no mark.
+            let is_repaired = displaced.0.2
+                && last_restore.is_some_and(|(revision, _)| !self.is_foreign_restore(revision));
             restored.badges.keep_displaced_badges(
                 &mut snapshot,
                 (&running.badges, &running.snapshot),
                 displaced,
                 restore.restores_removed_users,
-                last_restore.is_some_and(|(revision, _)| !self.is_foreign_restore(revision)),
+                is_repaired,
             );
         }
         restored.enrolments.tokens.clear();

@@ -6,6 +6,8 @@
 
 **Cause.** By reading: a report within 3 s of a trunk's return is taken for a queued one, and is not repeated.
 
-**Fix.** Open; none was built. Forgetting the close of a user who is still reachable some seconds later may end it.
+**Fix.** A report is outdated only by a close from at most 3 s before the reporter's outage. An earlier close says nothing about a silence in it.
 
-**Tests.** The expected failure `history/loss-after-outage-is-unalarmed`.
+**Cost and limits.** A loss is still missed if a fallback ends within those 3 s, or during the outage.
+
+**Tests.** `history/loss-after-outage-is-unalarmed`, an expected failure before.

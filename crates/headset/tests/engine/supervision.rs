@@ -1073,3 +1073,20 @@ fn a_listener_is_warned_of_the_only_speaker_who_returns_to_the_lift_during_a_cut
     testbed.advance_millis(4000);
     assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"], "known issue: no member alarm");
 }
+
+#[test]
+fn restarted_relays_learn_a_loss_and_its_age_from_each_other() {
+    for (delay_ms, expected) in [(0, &["user-2"][..]), (265_000, &[])] {
+        let mut testbed = start_lift(3, 0);
+        testbed.set_link_state(THIRD, LinkState::Down);
+        for relay_index in 0..2 {
+            testbed.advance_millis(15_000);
+            testbed.kill_relay(relay_index);
+            testbed.start_relay(relay_index);
+        }
+        testbed.advance_millis(15_000 + delay_ms);
+        testbed.apply_change([move_to_crane(THIRD)]);
+        testbed.advance_millis(2000);
+        assert_eq!(list_lost_members(&testbed, SIGNALLER), expected);
+    }
+}

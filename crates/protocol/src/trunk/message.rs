@@ -132,6 +132,9 @@ pub struct Presence {
     /// Those of `unreachable` who have just fallen silent with no power-off. Version 0.2.0 omits them.
     #[prost(uint32, repeated, tag = "9")]
     pub lost: Vec<u32>,
+    /// In a complete presence within a site: the ms since each user's loss. Version 0.2.0 omits them.
+    #[prost(btree_map = "uint32, uint32", tag = "10")]
+    pub loss_ages_ms: std::collections::BTreeMap<u32, u32>,
 }
 
 impl Presence {

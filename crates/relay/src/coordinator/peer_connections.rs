@@ -12,6 +12,7 @@ use quayvox_routing::{NodeId, Role, compute_rendezvous_score};
 
 use super::backoff::Backoff;
 use super::peers::{MAX_CONGESTION_OUTAGE, Peer, PeerConnection, Scope};
+use super::timed_out_sessions::SILENCE_WINDOW;
 use super::timers::Timer;
 use super::{Coordinator, Handshake};
 use crate::worker::{Instruction, TRUNK_WORKER, TrunkId, TrunkSetup, TrunkState};
@@ -81,7 +82,7 @@ impl Coordinator {
                 self.outbox.instruct_worker(TRUNK_WORKER, Instruction::SetIngressRank(node, rank));
             } else {
                 self.install_trunk(node);
-                self.send_complete_presence(node);
+                self.send_complete_presence(now, node);
                 // Presence that arrived before the topology could not be applied to channels.
                 self.send_to_peer(
                     node,
@@ -236,6 +237,9 @@ impl Coordinator {
         if std::mem::replace(&mut peer.state, state).is_up != state.is_up {
             tracing::debug!(%node, is_up = state.is_up, "trunk state changed");
             let previous_change = std::mem::replace(&mut peer.state_since, now);
+            if !state.is_up && now - previous_change >= SILENCE_WINDOW {
+                peer.outage_started_at = now;
+            }
 
             let silent_since = state.silent_since.filter(|_| peer.scope == Some(Scope::Mesh));
             self.presence.record_silence(now, node, silent_since);
@@ -271,7 +275,7 @@ impl Coordinator {
                 if is_subscriber && peer.scope == Some(Scope::Remote) {
                     self.activate_spare(now);
                 }
-                self.send_complete_presence(node);
+                self.send_complete_presence(now, node);
             }
             Ok(TrunkMessage::Presence(presence)) => self.apply_peer_presence(now, node, &presence),
             Ok(TrunkMessage::CatchUp(request)) => self.serve_catch_up(now, node, request, false),

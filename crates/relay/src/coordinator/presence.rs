@@ -235,6 +235,7 @@ impl Coordinator {
                     self.record_contact_loss(now, user, is_on_site);
                 }
             }
+            self.adopt_earlier_losses(now, &presence.loss_ages_ms);
             if !(had_presence || is_on_site) {
                 self.defer_all_channels(now);
             }
@@ -353,12 +354,16 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn send_complete_presence(&mut self, node: NodeId) {
+    pub(super) fn send_complete_presence(&mut self, now: LocalTime, node: NodeId) {
         let peer = self.peers.by_node.get(&node).filter(|peer| peer.is_subscriber);
         if let Some(scope) = peer.and_then(|peer| peer.scope) {
             let users = self.presence.announcements[scope as usize].users.iter();
             let users = Vec::from_iter(users.map(|(user, state)| (*user, Some(state.clone()))));
-            self.send_to_peer(node, TrunkMessage::Presence(build_presence(true, &users)));
+            let mut presence = build_presence(true, &users);
+            if scope == Scope::Mesh {
+                presence.loss_ages_ms = self.collect_loss_ages(now);
+            }
+            self.send_to_peer(node, TrunkMessage::Presence(presence));
         }
     }
 

@@ -12,7 +12,7 @@ const DISCOVERY_TIMEOUT: Duration = Duration::from_millis(1500);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Recovery {
-    started_at: LocalTime,
+    pub started_at: LocalTime,
     /// The disk had no routes, so it may have lost a revision that this relay confirmed.
     has_started_empty: bool,
     /// The least revision that is known to include each one that this relay has confirmed.

@@ -22,7 +22,7 @@ const LOST_CONTACT_LIFETIME: Duration = Duration::from_secs(300);
 /// A session becomes unreachable within this time after its headset has announced a power-off.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A session becomes unreachable within this time after its last datagram.
-const SILENCE_WINDOW: Duration = Duration::from_secs(3);
+pub(super) const SILENCE_WINDOW: Duration = Duration::from_secs(3);
 /// A longer outage ends the connection between two relays, and its queued messages.
 const MAX_REPORT_DELAY: Duration = Duration::from_secs(60);
 
@@ -106,6 +106,7 @@ impl Coordinator {
         let has_just_returned = now - peer.state_since < SILENCE_WINDOW;
         self.sessions.close_times.get(&user).is_some_and(|time| {
             now - *time < MAX_REPORT_DELAY
+                && *time + SILENCE_WINDOW > peer.outage_started_at
                 && (!peer.state.is_up || (*time < peer.state_since && has_just_returned))
         })
     }
@@ -128,6 +129,27 @@ impl Coordinator {
     pub(super) fn has_lost_contact(&self, now: LocalTime, user: UserId) -> bool {
         let lost_at = self.sessions.contact_loss_times.get(&user);
         lost_at.is_some_and(|time| now - *time < LOST_CONTACT_LIFETIME)
+    }
+
+    pub(super) fn collect_loss_ages(&self, now: LocalTime) -> BTreeMap<u32, u32> {
+        let losses = self.sessions.contact_loss_times.iter();
+        losses
+            .filter(|(user, _)| self.has_lost_contact(now, **user))
+            .map(|(user, time)| (user.0, (now - *time).as_millis() as u32))
+            .collect()
+    }
+
+    /// Takes a partner's losses from before this relay's start, unless the user has had a session since.
+    pub(super) fn adopt_earlier_losses(&mut self, now: LocalTime, ages_ms: &BTreeMap<u32, u32>) {
+        for (user, age_ms) in ages_ms {
+            let (user, lost_at) = (UserId(*user), now - Duration::from_millis((*age_ms).into()));
+            if lost_at < self.replica.recovery.started_at
+                && !self.is_reachable_anywhere(user)
+                && !self.sessions.close_times.contains_key(&user)
+            {
+                self.sessions.contact_loss_times.entry(user).or_insert(lost_at);
+            }
+        }
     }
 
     pub(super) fn record_session_timeout(&mut self, connection: ConnectionId) {

@@ -190,7 +190,8 @@ fn describe_session(session: &AttachedSession) -> SessionReport {
         device_details: session.device_details,
         headset: session.headset.0,
         is_attached: true,
-        is_reachable: session.state.is_reachable,
+        // A discovery session gets no views, so the headset still depends on its other relay.
+        is_reachable: session.state.is_reachable && !session.is_discovery,
         is_primary: session.state.is_primary,
         site: session.site.0,
         applied: session.state.applied.map(Into::into),

@@ -314,6 +314,11 @@ impl Headset {
         self.transmitter.get_diversion() == Some(Diversion::Pending)
     }
 
+    /// Returns whether the user has a call in which this headset has sent and played nothing for 30 s.
+    pub fn has_idle_call(&self) -> bool {
+        self.call.is_idle()
+    }
+
     fn is_ringing(&self) -> bool {
         self.call.get_status().is_some_and(|call| call.state == CallState::Ringing)
     }
@@ -337,12 +342,15 @@ impl Headset {
     /// answered call. If the user has several, the other party or the control group ends it.
     pub(crate) fn end_idle_call(&mut self, now: LocalTime) {
         if self.transmitter.get_diversion().is_some_and(Diversion::is_call) {
-            let is_active =
-                self.call.get_status().is_some_and(|call| call.state == CallState::Active);
-            let has_other_headset = self.get_routes().is_some_and(|view| {
+            let may_continue = self.get_routes().is_some_and(|view| {
                 view.user.headsets.len() + usize::from(view.user.device.is_some()) > 1
+                    && view
+                        .call
+                        .as_ref()
+                        .and_then(|slice| slice.call)
+                        .is_some_and(|call| call.is_answered)
             });
-            if is_active && has_other_headset {
+            if may_continue {
                 self.divert_talk(None);
                 self.update_routes(now);
             } else {

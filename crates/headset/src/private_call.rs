@@ -92,6 +92,10 @@ impl PrivateCall {
             .then_some(slice.id)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.status.is_some() && self.idle_at.is_none()
+    }
+
     pub fn restart_idle_timer(&mut self, now: LocalTime) {
         self.idle_at = Some(now + IDLE_TIMEOUT);
     }
@@ -149,7 +153,9 @@ impl PrivateCall {
             outputs.play_cue(Cue::CallStarted);
         }
         self.ring_at = (state == Some(CallState::Ringing)).then_some(now);
-        if status.is_some() {
+        let without_button = previous.map(|call| CallStatus { has_talk_button: false, ..call });
+        // An idle call stays idle when it gives up the talk button.
+        if status.is_some() && !(self.is_idle() && status == without_button) {
             self.restart_idle_timer(now);
         }
     }

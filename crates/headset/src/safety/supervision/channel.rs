@@ -201,6 +201,14 @@ impl SupervisedChannel {
             .position(|member| (member.user, get_tag(member.stream)) == (user, get_tag(stream)))
     }
 
+    /// Returns whether `member` speaks here, or may do so by the end of this headset's restart.
+    pub fn is_stored_as_speaker(&self, member: &Member) -> bool {
+        match member.role {
+            MemberRole::OtherChannelSelected => self.present_users.contains(&member.user),
+            role => role != MemberRole::Listener,
+        }
+    }
+
     fn is_listed(&self, user: UserId) -> bool {
         self.listed_users.as_ref().is_none_or(|users| users.contains(&user))
     }
@@ -331,6 +339,7 @@ impl SupervisedChannel {
             if (member.role, member.is_browser) == (MemberRole::Listener, false)
                 && may_speak(channel, member.user)
                 && !previous_speakers.contains(&member.user)
+                && !self.present_users.contains(&member.user)
             {
                 member.role = MemberRole::Speaker;
             }
@@ -387,6 +396,13 @@ impl SupervisedChannel {
         let present_users = report.iter_present_members().map(UserId).collect();
         let previous_users = std::mem::replace(&mut self.present_users, present_users);
         let was_sending = previous_users.len() <= MAX_SUPERVISED_HEADSETS;
+        // A user may return on another headset. Nobody here has missed the earlier one.
+        self.members.retain(|member| {
+            !report.is_present(member.user.0)
+                || previous_users.contains(&member.user)
+                || own.supervises_member(member)
+                || member.has_recent_record(now)
+        });
         self.departure_notices.retain(|headset, _| {
             let has_user_returned =
                 report.is_present(headset.user) && !previous_users.contains(&UserId(headset.user));

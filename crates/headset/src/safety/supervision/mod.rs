@@ -460,7 +460,7 @@ impl Supervision {
                 channel: id.0,
                 user: member.user.0,
                 stream: member.stream.map(|stream| stream.0),
-                is_speaker: member.role != MemberRole::Listener,
+                is_speaker: channel.is_stored_as_speaker(member),
                 ..MemberRecord::default()
             })
         });

@@ -6,6 +6,6 @@
 
 **Cause.** A device is replaced by its holder only at the requested time, and receipts are stored under the holder.
 
-**Fix.** If the device had a holder during such a burst, the answer names the holder, and refers to that time.
+**Fix.** If the device had a holder during such a burst, the answer names the holder, under whom the receipt is.
 
 **Tests.** `evidence/explain-denies-burst-of-vacant-device` in `testing/processes`, which failed before.

@@ -6,7 +6,7 @@
 
 **Cause.** Recorders store ids. Only the audit log maps them to names and patches, and its CSV archive cannot be replayed.
 
-**Fix.** Each control node copies the whole log, with its base snapshots, to `data_dir/route-archive` after each 32 MiB. A query from before the log prepends the oldest copy that has its interval. Consecutive copies overlap by half.
+**Fix.** Each control node copies the whole log, with its base snapshots, to `data_dir/route-archive` after each 32 MiB. A query from before the log prepends the copies that overlap its interval. Consecutive copies overlap by half.
 
 Rejected: a replicated table of past names and patches. It would grow without bound in every checkpoint, and would lack the members, whom receipts and `explain` need.
 

@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use quayvox_control::{
@@ -105,7 +104,7 @@ impl ArchiveProgress {
 
 pub fn archive_old_records(server: Arc<Server>) {
     let mut archive = Archive::new(server.data_directory.join(DIRECTORY_NAME), ARCHIVAL_THRESHOLD);
-    archive.data_directory = Some(server.data_directory.clone());
+    let mut has_copy_failed = false;
     let mut next_verification_at = Instant::now();
     loop {
         if Instant::now() >= next_verification_at {
@@ -118,6 +117,13 @@ pub fn archive_old_records(server: Arc<Server>) {
         archive.administration.set_log(state.administration_log.clone());
         drop(state);
         let status = archive.archive_log(&audit);
+        // Its failure loses no audit record, so it must hold back no change.
+        let result = write_due_copy(&server.data_directory, &audit, ARCHIVAL_THRESHOLD);
+        if let (false, Err(error)) =
+            (std::mem::replace(&mut has_copy_failed, result.is_err()), result)
+        {
+            tracing::error!("cannot write to data_dir/route-archive: {error:#}");
+        }
         let archived_count = archive.administration.get_archived_count();
         server.control.archive_progress.1.store(archived_count, Ordering::Relaxed);
         if status == ArchiveStatus::Healthy {
@@ -131,8 +137,6 @@ pub fn archive_old_records(server: Arc<Server>) {
 #[derive(Default)]
 struct Archive {
     directory: PathBuf,
-    /// Where the [route archive](crate::route_archive) is written, if at all.
-    data_directory: Option<PathBuf>,
     /// See [`ARCHIVAL_THRESHOLD`].
     threshold: usize,
     archived_digests: HashSet<u64>,
@@ -159,12 +163,7 @@ impl Archive {
     fn archive_log(&mut self, audit: &AuditLog) -> ArchiveStatus {
         let result = self
             .write_due_segments(audit)
-            .and_then(|()| self.administration.write_due_records(&self.directory))
-            .and_then(|()| {
-                let Some(data_directory) = &self.data_directory else { return Ok(()) };
-                write_due_copy(data_directory, audit, self.threshold)
-                    .context("cannot write data_dir/route-archive")
-            });
+            .and_then(|()| self.administration.write_due_records(&self.directory));
         let is_overdue = audit
             .iter_segments_beyond(self.threshold * 3 / 2)
             .any(|segment| !self.archived_digests.contains(&segment.digest));

@@ -34,6 +34,17 @@ impl LogCopy {
         let interval = fields.next()?.parse().ok()?..fields.next()?.parse().ok()?;
         Some(Self { path, last_revision, interval })
     }
+
+    fn prepend_to_log(&self, audit: &mut AuditLog) -> anyhow::Result<()> {
+        let mut read_segments = || {
+            let mut encoded = Vec::new();
+            GzDecoder::new(File::open(&self.path)?).read_to_end(&mut encoded)?;
+            anyhow::Ok(audit.prepend_segments(&encoded)?)
+        };
+        read_segments().with_context(|| {
+            format!("cannot read {:?}; replace it with another control node's copy", self.path)
+        })
+    }
 }
 
 /// Returns the copies, oldest first.
@@ -49,7 +60,7 @@ fn list_copies(data_directory: &Path) -> io::Result<Vec<LogCopy>> {
 }
 
 /// Copies all segments of `audit`, if one before its newest `threshold` bytes is in no copy. So
-/// consecutive copies overlap, and one of them has the whole interval of an export.
+/// consecutive copies overlap by half.
 pub fn write_due_copy(
     data_directory: &Path,
     audit: &AuditLog,
@@ -85,20 +96,18 @@ pub fn add_archived_routes(
     let foreign = restores.filter(|revision| state.is_foreign_restore(*revision)).max();
     let copies = list_copies(data_directory)
         .with_context(|| format!("cannot list data_dir/{DIRECTORY_NAME}"))?;
-    let Some(copy) = copies
-        .iter()
-        .find(|copy| Some(copy.last_revision) >= foreign && copy.interval.contains(&interval.end))
-    else {
-        return Ok(state);
+    let is_usable = |copy: &&LogCopy| {
+        Some(copy.last_revision) >= foreign
+            && copy.interval.start <= interval.end
+            && interval.start <= copy.interval.end
     };
-    let mut extended = NodeState::clone(&state);
-    let mut prepend_copy = || {
-        let mut encoded = Vec::new();
-        GzDecoder::new(File::open(&copy.path)?).read_to_end(&mut encoded)?;
-        anyhow::Ok(extended.replicated.audit.prepend_segments(&encoded)?)
-    };
-    prepend_copy().with_context(|| {
-        format!("cannot read {:?}; replace it with another control node's copy", copy.path)
-    })?;
-    Ok(extended.into())
+    let (mut extended, mut result) = (NodeState::clone(&state), Ok(()));
+    for copy in copies.iter().rev().filter(is_usable) {
+        result = copy.prepend_to_log(&mut extended.replicated.audit).and(result);
+        if find_dated_revision(&extended, interval.start).is_some() {
+            return Ok(extended.into());
+        }
+    }
+    // Another control node may have an intact copy, and the log alone can give another channel.
+    result.map(|()| extended.into())
 }

@@ -180,7 +180,7 @@ impl PairEvidence {
             let time = narrator.format_time(burst.start_ms);
             if let Some(holder) = find_holder_name(state, listener, &burst.get_interval()) {
                 return format!(
-                    "At {time}, {talker_name} spoke in {channel}, while {holder} held {listener_name}; explain that time for its receipt."
+                    "At {time}, {talker_name} spoke in {channel}, and {holder} held {listener_name} during that burst; its receipt is under {holder}."
                 );
             }
             return format!(

@@ -281,8 +281,8 @@ fn the_route_archive_has_the_routes_that_the_log_has_dropped() {
         add_archived_routes(directory.path(), state.clone(), &interval)
             .map(|state| RouteHistory::from_audit_log(&state, name, &interval))
     };
-    for name in ["Crane", "Old"] {
-        let history = read_history(name, 2000..3000).unwrap();
+    for (name, interval) in [("Crane", 2000..3000), ("Old", 2000..3000), ("Old", 2000..20_000)] {
+        let history = read_history(name, interval).unwrap();
         let id = history.epochs[0].channel.as_ref().unwrap().id;
         assert_eq!(
             (id, history.is_incomplete),
@@ -293,6 +293,13 @@ fn the_route_archive_has_the_routes_that_the_log_has_dropped() {
         let history = read_history("Crane", start_ms..start_ms + 300).unwrap();
         let user_count = history.epochs[0].snapshot.users.len() as i64;
         assert_eq!((user_count, history.is_incomplete), (start_ms - 9999, false));
+    }
+    for entry in directory.path().join("route-archive").read_dir().unwrap() {
+        let path = entry.unwrap().path();
+        let content = std::fs::read(&path).unwrap();
+        std::fs::write(&path, "damaged").unwrap();
+        assert!(!read_history("Crane", 12_000..12_010).unwrap().is_incomplete, "{path:?}");
+        std::fs::write(&path, content).unwrap();
     }
     for entry in directory.path().join("route-archive").read_dir().unwrap() {
         std::fs::write(entry.unwrap().path(), "damaged").unwrap();

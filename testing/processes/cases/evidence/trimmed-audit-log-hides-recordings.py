@@ -2,12 +2,11 @@
 and Rail leaves its patch with Yard. Then 64 MiB of unrelated changes pass through the audit log.
 The recordings are minutes old, so each export must still have the same talker.
 
---control makes only a few unrelated changes."""
+--control omits the unrelated changes."""
 
-import json
 import time
-from functools import partial
 
+from archive_fixture import fill_audit_log
 from recording_cluster import find_tone_intervals, run_scenario, wait_until
 
 TALKERS = {
@@ -17,7 +16,6 @@ TALKERS = {
     "Di": ("Rail", 2000),
 }
 EXPECTED = {"Crane": ["Anna"], "Gate": ["Bo"], "Vessel": ["Cy"], "Yard": ["Di"]}
-TIMEOUT = ["--timeout-ms", "100000"]
 
 
 def list_talkers(cluster, channel, from_s, until_s):
@@ -31,23 +29,6 @@ def list_talkers(cluster, channel, from_s, until_s):
         for name, (_, frequency_hz) in TALKERS.items()
         if any(end - start > 0.3 for start, end in find_tone_intervals(path, frequency_hz, 1500))
     ]
-
-
-def apply_batch(cluster, batch):
-    return not cluster.run_ctl("apply", "-", *TIMEOUT, check=False, standard_input=batch).returncode
-
-
-def fill_audit_log(cluster, batch_count):
-    """Returns whether the oldest records have left the log. One batch takes about 2 MiB."""
-    names = [f"{index:04} {'x' * 120}" for index in range(2000)]
-    additions = [{"op": "add_user", "name": name} for name in names]
-    mutes = [{"op": op, "user": name} for name in names for op in ("mute", "unmute")] * 4
-    for operations in [additions] + [mutes] * batch_count:
-        batch = json.dumps({"operations": operations})
-        assert wait_until(partial(apply_batch, cluster, batch), 120)
-        if "gap:" in cluster.run_ctl("audit", "--before", "3", *TIMEOUT).stdout:
-            return True
-    return False
 
 
 def run_case(cluster, is_control):
@@ -74,7 +55,8 @@ def run_case(cluster, is_control):
         return {name: list_talkers(cluster, name, from_s, until_s) for name in EXPECTED}
 
     assert wait_until(lambda: export_channels() == EXPECTED), export_channels()
-    assert fill_audit_log(cluster, 2 if is_control else 60) != is_control
+    if not is_control:
+        fill_audit_log(cluster)
     actual = export_channels()
     return actual != EXPECTED and f"expected {EXPECTED}, got {actual}"
 

@@ -23,6 +23,14 @@ pub(super) fn compute_fingerprint(request: &Request) -> u32 {
             (change.is_unconfirmed, change.idle_channels) = Default::default();
             change.change = change.unresolved_change.take().unwrap_or(change.change.clone());
         }
+        // 0.2.0 drops these fields, and must compute the same digest for the signed routes.
+        Command::RunScheduled(run) if !request.has_version_3_rules() => {
+            (run.superseded_reports, run.replacement_reports) = Default::default();
+            if let Some(change) = &mut run.change {
+                (change.is_unconfirmed, change.idle_channels, change.roster_scope) =
+                    Default::default();
+            }
+        }
         // Its key holds a random nonce, and its versions depend on the relay that passed it on.
         Command::Headset(_) => return 0,
         Command::AddToken(token) => token.expires_at_ms = None,
@@ -55,4 +63,30 @@ pub(super) fn shorten_key_digest(digest: u64) -> u64 {
 pub(super) fn digest_bytes(bytes: &[u8]) -> u64 {
     let hash = digest::digest(&digest::SHA256, bytes);
     u64::from_be_bytes(*hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes"))
+}
+
+#[test]
+fn a_scheduled_run_in_a_mixed_group_has_the_digest_that_the_earlier_release_computes() {
+    use crate::ScheduledRun;
+    let known = ScheduledRun { change: Some(ChangeCommand::default()), ..Default::default() };
+    let reports = std::collections::BTreeMap::from([("earlier".into(), vec![1])]);
+    let change = ChangeCommand {
+        is_unconfirmed: true,
+        idle_channels: vec![1],
+        roster_scope: Some(Default::default()),
+        ..Default::default()
+    };
+    let extended = ScheduledRun {
+        change: Some(change),
+        superseded_reports: reports.clone(),
+        replacement_reports: reports,
+        ..Default::default()
+    };
+    let [expected, actual] = [known, extended].map(|run| {
+        digest_request(&Request {
+            rules_version: 2,
+            ..Request::new("key", Command::RunScheduled(run))
+        })
+    });
+    assert_eq!(actual, expected);
 }

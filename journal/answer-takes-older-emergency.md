@@ -6,8 +6,6 @@
 
 **Cause.** The order of delivery ranked above the age, and a relay delivers held alerts in the order of ids. Of one sender's alerts, a random one gave the age.
 
-**Fix.** Open emergencies rank by the age of their sender's newest alert. The order of delivery only decides ties, and among acknowledged ones.
-
-**Cost and limits.** An emergency that arrives late, after a newer one that is still open, must be named to be answered first.
+**Fix.** Emergencies that arrive together rank by the age of their sender's newest alert. Ranking all by age [was wrong](answer-skips-late-emergency.md).
 
 **Tests.** `clients/answer-takes-older-emergency` in `testing/processes`, which failed before.

@@ -6,7 +6,7 @@
 
 **Cause.** A key's stored result has only the version, and clients showed the missing list as an empty one.
 
-**Fix.** A retry plans the roster again on the routes before that version.
+**Fix.** A retry plans the roster again on the routes before that version, [if its base is cached](roster-retry-times-out.md).
 
 **Cost and limits.** A retry still omits the held-back moves that the roster cancelled, which their schedule lists, and the rows that a concurrent change superseded in a request without `base_version`. The API's description says so.
 

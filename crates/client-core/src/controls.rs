@@ -12,6 +12,9 @@ use quayvox_routing::{
 use quayvox_transport::Credentials;
 
 use crate::command::Command;
+
+/// Alerts that arrive within this time, as after a start, rank by their age and not by their arrival.
+const ALERT_BATCH_DURATION: std::time::Duration = std::time::Duration::from_secs(1);
 use crate::notice::{
     ChannelStatus, ClientStatus, DeviceStatus, Directory, Notice, TalkerFigures, convert_to_millis,
     is_recorded,
@@ -182,10 +185,15 @@ impl Controls {
         let is_named =
             |sender: &UserId| user_name.is_none_or(|name| self.matches_sender(name, *sender));
         let alerts = engine.get_status(now).alerts;
-        let sender = senders.filter(is_named).max_by_key(|sender| {
+        let senders = Vec::from_iter(senders.filter(is_named));
+        let get_arrival_time = |sender: &UserId| engine.find_emergency_arrival_time(*sender);
+        let latest_at = senders.iter().filter_map(get_arrival_time).max().unwrap_or(now);
+        let sender = senders.into_iter().max_by_key(|sender| {
+            let is_latest = get_arrival_time(sender)
+                .is_some_and(|time| latest_at - time < ALERT_BATCH_DURATION);
             let open = alerts.iter().find(|alert| alert.id.user == sender.0);
             let is_last = Some(*sender) == self.directory.last_alert_sender;
-            (open.map(|alert| Reverse(alert.age_ms)), is_last)
+            (open.map(|alert| (is_latest, Reverse(alert.age_ms))), is_last)
         });
         let sender = sender.context("there is no such emergency that this user may answer")?;
         engine.answer_emergency(now, sender).context("cannot answer")

@@ -31,7 +31,8 @@ impl SnapshotCache {
         self.replay_from_cache(state, revision).or_else(|| state.rebuild_revision(revision))
     }
 
-    fn replay_from_cache(&self, state: &State, revision: Revision) -> Option<Snapshot> {
+    /// Returns `None` for the current revision, and for one that precedes the cache.
+    pub fn replay_from_cache(&self, state: &State, revision: Revision) -> Option<Snapshot> {
         let current = state.snapshot.revision;
         let mut snapshot = self.0.get_prev(&revision)?.1.1.clone();
         if revision >= current || snapshot.revision.lineage != current.lineage {

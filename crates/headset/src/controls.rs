@@ -319,6 +319,11 @@ impl Headset {
         self.call.is_idle()
     }
 
+    /// Returns when this headset got the latest open emergency of `sender`.
+    pub fn find_emergency_arrival_time(&self, sender: UserId) -> Option<LocalTime> {
+        self.emergencies.find_arrival_time(sender)
+    }
+
     fn is_ringing(&self) -> bool {
         self.call.get_status().is_some_and(|call| call.state == CallState::Ringing)
     }

@@ -62,7 +62,7 @@ pub struct RosterAcknowledgement {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lagging_version: Option<Version>,
     /// The users who keep a newer change instead of their row. Null in the answer to a retry
-    /// that lacks `base_version` or `skip_conflicts`.
+    /// that lacks `base_version` or `skip_conflicts`, or whose base the node no longer caches.
     pub skipped_users: Option<BTreeSet<String>>,
     /// The held-back moves that the roster has cancelled. Omitted in the answer to a retry.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -5,11 +5,11 @@ use std::time::Duration;
 use jiff::tz::Offset;
 use quayvox_evidence::*;
 use quayvox_protocol::recording::EvidenceLevel;
-use quayvox_routing::{Role, Snapshot, User, UserId, UserKind};
+use quayvox_routing::{Role, Snapshot, User, UserId};
 use tokio::task::block_in_place;
 
 use super::narrator::{Narrator, collect_incomplete_sites, get_route};
-use super::route_history::{find_dated_revision, has_lost_changes};
+use super::route_history::has_lost_changes;
 use super::route_window::{RouteWindow, WINDOW_S, collect_used_revisions};
 use super::{Answers, RecorderClient};
 use crate::analysis::audit_format::describe_record;
@@ -19,16 +19,6 @@ use crate::state::NodeState;
 const MAX_BURST_COUNT: usize = 5;
 /// Below the default timeout of a client.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Returns the name of whoever held the pooled `device` at either end of `interval`.
-fn find_holder_name(state: &NodeState, device: &User, interval: &Interval) -> Option<String> {
-    let times_ms = (device.kind == UserKind::Device).then_some([interval.start, interval.end])?;
-    times_ms.into_iter().find_map(|time_ms| {
-        let revision = find_dated_revision(state, time_ms)?;
-        let snapshot = state.snapshot_cache.rebuild_snapshot(state, revision)?;
-        Some(snapshot.users.get(&snapshot.users.get(&device.id)?.holder?)?.name.to_string())
-    })
-}
 
 /// The routes and records of a talker and a listener around `time_ms`.
 pub struct PairEvidence {
@@ -161,11 +151,11 @@ impl PairEvidence {
         bursts
             .iter()
             .take(MAX_BURST_COUNT)
-            .map(|burst| self.describe_burst(state, burst, narrator))
+            .map(|burst| self.describe_burst(burst, narrator))
             .collect()
     }
 
-    fn describe_burst(&self, state: &NodeState, burst: &Burst, narrator: &Narrator) -> String {
+    fn describe_burst(&self, burst: &Burst, narrator: &Narrator) -> String {
         let ([talker, listener], id) = (&self.users, get_route(burst).channel);
         let (talker_name, listener_name) = (&talker.name, &listener.name);
         let channel = self.snapshot.channels.get(&id).or(self.window.channels.get(&id));
@@ -178,7 +168,7 @@ impl PairEvidence {
             || !self.delays.is_empty() && self.window.heard_channels.contains(&id);
         if !may_be_heard || self.window.are_added_after(burst.get_interval().end)[1] {
             let time = narrator.format_time(burst.start_ms);
-            if let Some(holder) = find_holder_name(state, listener, &burst.get_interval()) {
+            if let Some(holder) = self.window.find_holder_name(&burst.get_interval()) {
                 return format!(
                     "At {time}, {talker_name} spoke in {channel}, and {holder} held {listener_name} during that burst; its receipt is under {holder}."
                 );

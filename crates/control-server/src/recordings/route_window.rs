@@ -23,8 +23,8 @@ pub struct RouteWindow {
     pub heard_channels: BTreeSet<ChannelId>,
     /// Each change of the route, with the names of the channels that carried it before and after.
     pub changes: Vec<(Transition, [Vec<String>; 2])>,
-    /// The channels that the listener heard, from each time on.
-    hearing: Vec<(i64, Vec<ChannelId>)>,
+    /// The channels that the listener heard, and the name of its holder, from each time on.
+    hearing: Vec<(i64, Vec<ChannelId>, Option<std::sync::Arc<str>>)>,
     /// When the talker and the listener were first in the routes; `i64::MIN` if before the window.
     added_at_ms: [Option<i64>; 2],
     /// Each topology with the interval in which it held. The last interval has no end.
@@ -96,7 +96,8 @@ impl RouteWindow {
         self.channels.extend(memberships.map(|id| (id, snapshot.channels[&id].clone())));
         let heard = listener.map(|user| snapshot.collect_heard_channels(user)).unwrap_or_default();
         self.heard_channels.extend(&heard);
-        self.hearing.push((time_ms, heard));
+        let holder = listener.and_then(|device| snapshot.users.get(&device.holder?));
+        self.hearing.push((time_ms, heard, holder.map(|holder| holder.name.clone())));
         Some(explain_route(snapshot, talker?, listener?).channels)
     }
 
@@ -108,11 +109,23 @@ impl RouteWindow {
 
     /// Returns whether the listener heard `channel` at any time in `interval`.
     pub fn hears_channel(&self, channel: ChannelId, interval: &Interval) -> bool {
-        let first_index = self.hearing.iter().rposition(|(time_ms, _)| *time_ms <= interval.start);
-        let hearing = self.hearing[first_index.unwrap_or(0)..].iter();
+        self.iter_hearing(interval).any(|(heard, _)| heard.contains(&channel))
+    }
+
+    /// Returns the first holder in `interval` of the listener, if that is a pooled device.
+    pub fn find_holder_name(&self, interval: &Interval) -> Option<&str> {
+        self.iter_hearing(interval).find_map(|(_, holder)| holder)
+    }
+
+    fn iter_hearing(
+        &self,
+        interval: &Interval,
+    ) -> impl Iterator<Item = (&[ChannelId], Option<&str>)> {
+        let first_index = self.hearing.iter().rposition(|(time_ms, ..)| *time_ms <= interval.start);
+        let (hearing, end_ms) = (self.hearing[first_index.unwrap_or(0)..].iter(), interval.end);
         hearing
-            .take_while(|(time_ms, _)| *time_ms < interval.end)
-            .any(|(_, heard)| heard.contains(&channel))
+            .take_while(move |(time_ms, ..)| *time_ms < end_ms)
+            .map(|(_, heard, holder)| (&heard[..], holder.as_deref()))
     }
 
     /// Selects the talker's channels, and each emergency that may have carried voice.

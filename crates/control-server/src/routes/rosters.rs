@@ -334,13 +334,27 @@ async fn apply_roster(
             ..acknowledge(revision, skipped_users)
         }))
     };
-    // Plans the roster again, on the routes that its first attempt met.
+    // Plans the roster again, on the routes that its first attempt met. A replay of the whole audit log
+    // could outlast each retry, so it needs a cached base.
     let derive_skipped_users = |before: Revision| {
         let version = query.base_version.filter(|_| query.skip_conflicts)?;
         block_in_place(|| {
             let mut state = NodeState::clone(&caller.get_state());
-            let base = find_base_snapshot(&caller, &state, Version(version)).ok()?;
-            state.replicated.snapshot = state.snapshot_cache.rebuild_snapshot(&state, before)?;
+            let base =
+                caller.server.previews.find_snapshot(&state, Version(version)).or_else(|| {
+                    state
+                        .snapshot_cache
+                        .replay_from_cache(&state, Revision::new(before.lineage.0, version))
+                })?;
+            let mut later = (state.audit.iter_from(base.revision))
+                .filter(|record| record.get_revision() > base.revision)
+                .take_while(|record| record.get_revision() <= before);
+            let snapshot = later.try_fold(base.clone(), |snapshot, record| {
+                Some(snapshot.apply_delta(&record.delta).ok()?.snapshot)
+            })?;
+            drop(later);
+            state.replicated.snapshot =
+                Some(snapshot).filter(|snapshot| snapshot.revision == before)?;
             Some(query.plan_previewed_change(&caller, &roster, &base, &state).ok()?.1)
         })
     };

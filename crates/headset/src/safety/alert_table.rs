@@ -38,6 +38,7 @@ struct Entry {
     is_acknowledging: bool,
     /// It was raised on this headset, whose holder may have changed since.
     is_own: bool,
+    arrived_at: LocalTime,
     offer_at: LocalTime,
     offer_interval: Duration,
 }
@@ -49,6 +50,7 @@ impl Entry {
             is_confirmed: false,
             is_acknowledging: false,
             is_own: false,
+            arrived_at: now,
             offer_at,
             offer_interval: MIN_OFFER_INTERVAL,
         }
@@ -126,6 +128,12 @@ impl Emergencies {
     pub fn iter_open(&self) -> impl Iterator<Item = &HeldAlert> {
         let entries = self.entries.values().filter(|entry| entry.is_confirmed);
         entries.map(|entry| &entry.alert).filter(|alert| alert.is_open())
+    }
+
+    /// Returns when this headset got the latest open alert of `sender`.
+    pub fn find_arrival_time(&self, sender: UserId) -> Option<LocalTime> {
+        let entries = self.entries.values().filter(|entry| entry.alert.id.user == sender.0);
+        entries.filter(|entry| entry.alert.is_open()).map(|entry| entry.arrived_at).max()
     }
 
     /// Returns the newest open alert of each sender.

@@ -1090,3 +1090,57 @@ fn restarted_relays_learn_a_loss_and_its_age_from_each_other() {
         assert_eq!(list_lost_members(&testbed, SIGNALLER), expected);
     }
 }
+
+#[test]
+fn a_speaker_in_a_private_call_is_no_successor() {
+    let mut testbed = start_lift(4, 0);
+    testbed.apply_change([Operation::join_channel("user-1", "crane", true), move_to_crane(THIRD)]);
+    testbed.advance_millis(1000);
+    testbed.clients[THIRD].engine.call_user(testbed.now, "user-3").unwrap();
+    testbed.advance_millis(1000);
+    assert_eq!(testbed.find_listeners(SIGNALLER), [DRIVER, THIRD]);
+    testbed.clear_events();
+    testbed.apply_change([Operation::leave_channel("user-0", "crane")]);
+    testbed.advance_millis(2000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
+}
+
+#[test]
+fn a_new_speaker_has_no_alarm_for_a_lost_listener_whom_the_same_change_removes() {
+    let mut testbed = start_lift(3, 0);
+    testbed.apply_change(
+        ["user-1", "user-2"].map(|user| Operation::join_channel(user, "crane", true)),
+    );
+    testbed.advance_millis(3000);
+    testbed.set_link_state(THIRD, LinkState::Down);
+    testbed.advance_millis(20_000);
+    testbed.apply_change([
+        Operation::leave_channel("user-2", "crane"),
+        Operation::join_channel("user-1", "crane", false),
+    ]);
+    testbed.advance_millis(2000);
+    assert_eq!(count_member_cues(&testbed, DRIVER)[0], 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_power_off_that_was_missed_across_relay_restarts_does_not_alarm_a_new_speaker() {
+    let mut testbed = start_lift(3, 0);
+    testbed.apply_change(
+        ["user-1", "user-2"].map(|user| Operation::join_channel(user, "crane", true)),
+    );
+    testbed.advance_millis(3000);
+    testbed.set_link_state(DRIVER, LinkState::Down);
+    power_off(&mut testbed, THIRD);
+    for relay_index in 0..2 {
+        testbed.kill_relay(relay_index);
+        testbed.start_relay(relay_index);
+        testbed.advance_millis(6000);
+    }
+    testbed.set_link_state(DRIVER, LinkState::Up);
+    testbed.advance_millis(15_000);
+    testbed.clear_events();
+    testbed.apply_change([Operation::join_channel("user-1", "crane", false)]);
+    testbed.advance_millis(2000);
+    assert_eq!(count_member_cues(&testbed, DRIVER)[0], 0, "known issue: a false alarm");
+}

@@ -334,8 +334,13 @@ impl SupervisedChannel {
         }
         let speakers = channel.speakers.keys().copied().filter(|user| may_speak(channel, *user));
         let previous_speakers = std::mem::replace(&mut self.view_speakers, speakers.collect());
-        // A lost member cannot announce a new speak right.
+        let is_new_speaker = may_speak(channel, own.user) && !previous_speakers.contains(&own.user);
         for member in self.members.iter_mut().filter(|member| !member.has_recent_record(now)) {
+            // The same change may remove the member, which only the next report shows.
+            if is_new_speaker && member.alarm == AlarmState::Inactive {
+                member.confirmed_at = member.confirmed_at.max(now + DEPARTURE_DELAY - ECHO_TIMEOUT);
+            }
+            // A lost member cannot announce a new speak right.
             if (member.role, member.is_browser) == (MemberRole::Listener, false)
                 && may_speak(channel, member.user)
                 && !previous_speakers.contains(&member.user)

@@ -114,6 +114,11 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
             if hidden_row_count > 0 {
                 eprintln!("warning: {}", describe_hidden_rows(hidden_row_count));
             }
+            if skip_conflicts && options.base_version.is_some() && skipped_users.is_none() {
+                eprintln!(
+                    "warning: an earlier attempt applied the roster, and may have skipped rows; `roster preview` shows what differs"
+                );
+            }
             for user in skipped_users.unwrap_or_default() {
                 eprintln!("warning: user {user:?} keeps a newer change instead of the roster's");
             }

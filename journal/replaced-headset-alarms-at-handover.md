@@ -6,6 +6,6 @@
 
 **Cause.** Listeners now kept the dead headset's entry, and made it a speaker with its user.
 
-**Fix.** A user's return drops the silent entries that this headset does not supervise, and a present user's entry does not become a speaker.
+**Fix.** The first record of a user's new headset drops the silent entries that this headset does not supervise. Dropping them at any return of the user [hid real losses](second-headset-hides-lost-headset.md).
 
 **Tests.** `clients/replaced-headset-alarms-at-handover` in `testing/processes`, which failed before, also with `--case driver`.

@@ -42,7 +42,7 @@ impl LogCopy {
             anyhow::Ok(audit.prepend_segments(&encoded)?)
         };
         read_segments().with_context(|| {
-            format!("cannot read {:?}; replace it with another control node's copy", self.path)
+            format!("cannot read {:?}; remove it, and add another control node's files", self.path)
         })
     }
 }

@@ -1144,3 +1144,51 @@ fn a_power_off_that_was_missed_across_relay_restarts_does_not_alarm_a_new_speake
     testbed.advance_millis(2000);
     assert_eq!(count_member_cues(&testbed, DRIVER)[0], 0, "known issue: a false alarm");
 }
+
+/// The driver and the third client only listen.
+fn start_lift_with_two_listeners() -> Testbed {
+    let mut testbed = start_lift(3, 0);
+    testbed.apply_change(
+        ["user-1", "user-2"].map(|user| Operation::join_channel(user, "crane", true)),
+    );
+    testbed.advance_millis(3000);
+    testbed
+}
+
+#[test]
+fn a_listener_who_returns_is_warned_of_a_lost_one_who_got_the_speak_right_meanwhile() {
+    let mut testbed = start_lift_with_two_listeners();
+    [DRIVER, THIRD].into_iter().for_each(|index| testbed.set_link_state(index, LinkState::Down));
+    testbed.advance_millis(18_000);
+    testbed.apply_change([Operation::join_channel("user-2", "crane", false)]);
+    testbed.set_link_state(DRIVER, LinkState::Up);
+    testbed.advance_millis(10_000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"]);
+}
+
+#[test]
+fn a_spare_headset_does_not_hide_a_listeners_lost_one_from_a_new_speaker() {
+    for new_speaker in ["user-1", "user-2"] {
+        let mut testbed = start_lift_with_two_listeners();
+        let spare = testbed.clients.len();
+        testbed.add_second_headset(THIRD);
+        testbed.advance_millis(4000);
+        [THIRD, spare].into_iter().for_each(|index| testbed.set_link_state(index, LinkState::Down));
+        testbed.advance_millis(5000);
+        testbed.set_link_state(spare, LinkState::Up);
+        testbed.advance_millis(5000);
+        testbed.apply_change([Operation::join_channel(new_speaker, "crane", false)]);
+        testbed.advance_millis(2000);
+        assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"], "{new_speaker}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_listener_is_warned_of_one_who_is_cut_off_just_before_getting_the_speak_right() {
+    let mut testbed = start_lift_with_two_listeners();
+    testbed.set_link_state(THIRD, LinkState::Down);
+    testbed.apply_change([Operation::join_channel("user-2", "crane", false)]);
+    testbed.advance_millis(5000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"], "known issue: no member alarm");
+}

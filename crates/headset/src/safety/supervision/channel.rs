@@ -344,7 +344,6 @@ impl SupervisedChannel {
             if (member.role, member.is_browser) == (MemberRole::Listener, false)
                 && may_speak(channel, member.user)
                 && !previous_speakers.contains(&member.user)
-                && !self.present_users.contains(&member.user)
             {
                 member.role = MemberRole::Speaker;
             }
@@ -401,13 +400,6 @@ impl SupervisedChannel {
         let present_users = report.iter_present_members().map(UserId).collect();
         let previous_users = std::mem::replace(&mut self.present_users, present_users);
         let was_sending = previous_users.len() <= MAX_SUPERVISED_HEADSETS;
-        // A user may return on another headset. Nobody here has missed the earlier one.
-        self.members.retain(|member| {
-            !report.is_present(member.user.0)
-                || previous_users.contains(&member.user)
-                || own.supervises_member(member)
-                || member.has_recent_record(now)
-        });
         self.departure_notices.retain(|headset, _| {
             let has_user_returned =
                 report.is_present(headset.user) && !previous_users.contains(&UserId(headset.user));
@@ -493,6 +485,12 @@ impl SupervisedChannel {
             Some(index) if !self.members[index].is_new_record(now, record) => return false,
             Some(index) => index,
             None => {
+                // A new headset replaces its user's silent ones that nobody here has missed.
+                self.members.retain(|member| {
+                    member.user != user
+                        || own.supervises_member(member)
+                        || member.has_recent_record(now)
+                });
                 // A burst's frames may precede its first record.
                 let mut talkers =
                     self.unsupervised_talkers.iter().filter(|_| !self.sends_records());

@@ -1192,3 +1192,33 @@ fn a_listener_is_warned_of_one_who_is_cut_off_just_before_getting_the_speak_righ
     testbed.advance_millis(5000);
     assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"], "known issue: no member alarm");
 }
+
+#[test]
+fn a_new_headset_does_not_hide_a_lost_one_from_a_muted_speaker() {
+    let mut testbed = start_lift_with_two_listeners();
+    testbed.apply_change([Operation::mute_user("user-0")]);
+    testbed.set_link_state(THIRD, LinkState::Down);
+    testbed.advance_millis(5000);
+    testbed.add_second_headset(THIRD);
+    testbed.advance_millis(5000);
+    testbed.apply_change([Operation::unmute_user("user-0")]);
+    testbed.advance_millis(2000);
+    assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-2"]);
+}
+
+#[test]
+fn an_unmute_does_not_repeat_the_acknowledged_alarm_for_a_speakers_replaced_headset() {
+    let mut testbed = start_lift_with_two_listeners();
+    testbed.set_link_state(SIGNALLER, LinkState::Down);
+    testbed.advance_millis(5000);
+    testbed.add_second_headset(SIGNALLER);
+    testbed.advance_millis(15_000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
+    testbed.clients[DRIVER].engine.acknowledge_alarms();
+    testbed.clear_events();
+    for operation in [Operation::mute_user("user-0"), Operation::unmute_user("user-0")] {
+        testbed.apply_change([operation]);
+        testbed.advance_millis(2000);
+    }
+    assert_eq!(count_member_cues(&testbed, DRIVER)[0], 0);
+}

@@ -325,6 +325,15 @@ impl SupervisedChannel {
     }
 
     pub fn apply_view(&mut self, now: LocalTime, channel: &ChannelSlice, own: OwnState) {
+        // A speaker's replaced headset must not alarm again when the speak right returns.
+        let online = self.members.iter().filter(|member| member.is_online(now));
+        let online_users = BTreeSet::from_iter(online.map(|member| member.user));
+        self.members.retain(|member| {
+            (member.role, member.alarm) != (MemberRole::Speaker, AlarmState::Acknowledged)
+                || may_speak(channel, member.user)
+                || member.has_recent_record(now)
+                || !online_users.contains(&member.user)
+        });
         for index in 0..self.members.len() {
             let member = &self.members[index];
             if member.role == MemberRole::Speaker && !may_speak(channel, member.user) {
@@ -485,9 +494,12 @@ impl SupervisedChannel {
             Some(index) if !self.members[index].is_new_record(now, record) => return false,
             Some(index) => index,
             None => {
-                // A new headset replaces its user's silent ones that nobody here has missed.
+                // For a listen-only wearer, a new headset replaces its user's silent listening ones.
+                let has_speak_right =
+                    view.get_speak_right(own.user, record.route.channel).is_some();
                 self.members.retain(|member| {
                     member.user != user
+                        || has_speak_right
                         || own.supervises_member(member)
                         || member.has_recent_record(now)
                 });

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of [the fix that caused it](new-speaker-misses-lost-listener.md).
 
-**Symptom.** A speaker's headset died on another channel. He signed in on a device whose pings were dropped, and which was then cut off. Speakers got the alarm, and a listen-only member did not.
+**Symptom.** A speaker's headset died on another channel. He signed in on a device whose pings were dropped, and which was then cut off. Speakers got the alarm, and a listen-only member did not. In 1 of 10 runs the speaker had none either; that was not traced.
 
 **Cause.** Listeners now keep the dead headset's entry, with another channel selected, so no entry is made for the returning user.
 

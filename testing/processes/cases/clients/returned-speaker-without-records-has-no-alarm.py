@@ -1,6 +1,6 @@
 """Ben may speak in a lift, but has selected another channel when his headset dies. He signs in on
 a pooled device and selects the lift. That device's link passes its connection but drops its pings,
-and then fails, so the listen-only Carl must get the alarm.
+and then fails, so the listen-only Carl must get the alarm, like the speaker Anna.
 
 --control powers the first headset off in order."""
 
@@ -33,9 +33,9 @@ def run_test(cluster, is_control):
     time.sleep(3)
     pooled.set_link(False)
     pooled.send_burst(4)
-    assert anna.get_status()["lost_members"], "Anna has no alarm"
-    if not carl.get_status()["lost_members"]:
-        return f"Ben's speech does not reach Carl, who has no alarm; cues: {carl.list_cues()}"
+    for listener in (carl, anna):
+        if not listener.get_status()["lost_members"]:
+            return f"Ben's speech does not reach {listener.name}, who has no alarm"
 
 
 run_scenario(run_test)

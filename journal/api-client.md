@@ -27,7 +27,7 @@ client must wait for all of its attempts. It also sent a slow, large batch to ev
 refusal slower, which was not expected: the two waits ran one after the other.
 
 That rule refused a client whose node was in a minority, although it could reach the majority. A later attempt is now allowed on a
-node that first answers a linearizable read: see [late-refusal-ignores-majority.md](late-refusal-ignores-majority.md).
+node that first answers a linearizable read: see [late-refusal-ignores-majority.md](bugs/late-refusal-ignores-majority.md).
 
 ## Retried requests that return secrets
 

@@ -6,7 +6,7 @@ The tests are in the simulator's `known_issues.rs`.
 | Case | Arithmetic | Allowed? |
 | --- | --- | --- |
 | A crash at ten times the load | The largest site has 3,400 headsets and [173,000 pairs a second](load-generator.md). They cost 2.9 cores at 17 µs, measured for that site alone, and 6.7 at the failing run's 38.6 µs. The crash moves that to two relays, and adds 2,260 handshakes of 0.4 ms | With over 3.4 free cores for each surviving relay. [With 32 vCPUs](scale-on-real-processes.md), gaps were at most 40 ms |
-| 5% loss as 40 ms outages | [At best](open-delay-targets.md) 94.5% on site, and 99.07% between sites | No on site. Between sites, only with continuous copies |
+| 5% loss as 40 ms outages | [At best](bugs/open-delay-targets.md) 94.5% on site, and 99.07% between sites | No on site. Between sites, only with continuous copies |
 | 20 headsets with dispatch and 5% loss, at 26 Mbit/s | A datagram takes about 0.13 ms of access, preamble and acknowledgement, and 0.1 ms with a redundant frame. The mean of 39 streams takes 45% of the airtime. Four dispatchers and five crews make 100 streams: 115%, or 65 to 70% if each listener's frames share a datagram | Yes, but only while frames are merged, which uses the time for a repair |
 | 48 headsets in four hidden groups | Each of 7.5 talkers cannot sense 4.9 others. A first transmission of about 0.12 ms collides with probability 4.9 × 2 × 0.12 / 20 = 6%, and two periodic talkers keep colliding | Yes: the airtime is under 40% |
 | Repair in a cell past its capacity | Sending no repair is always possible | Yes. A headset cannot tell its own link's loss from collisions in time |
@@ -14,7 +14,7 @@ The tests are in the simulator's `known_issues.rs`.
 | A site splits in two | The detour crosses two lines: 31.5 + 4 + 2 × 15 = 65.5 ms, against 60 | No |
 | A site with no relay on 1.5 Mbit/s | 40 ordinary streams of 45 kbit/s, 7.5 safety-critical ones of 65 and 100 headsets of 2 need 2.5 Mbit/s | No for all speech. Yes for safety-critical speech, at 0.7 Mbit/s: it is late by design, to leave room for ordinary speech |
 | The first second of that case | Each of 16 crew headsets sends about 4 kB of handshake and pings: 0.34 s of the line. Detection takes 0.22 s, and four round trips 0.14 s | Yes with no loss, at 0.7 s. A lost flight behind the queue costs 0.3 s |
-| A WAN delay of 100 ms; 110 ms | [At best](open-delay-targets.md) 98.2% and 86% with two copies, and 99.75% and 95% with three | At 100 ms, only with three copies. At a fixed delay above 114.5 ms, no frame is on time |
+| A WAN delay of 100 ms; 110 ms | [At best](bugs/open-delay-targets.md) 98.2% and 86% with two copies, and 99.75% and 95% with three | At 100 ms, only with three copies. At a fixed delay above 114.5 ms, no frame is on time |
 | A round trip over 250 ms | A frame is 160 ms old, within the 300 ms at which it may still play late. With no common clock, its age is known only to within the reverse path's 125 ms | Only by assuming a symmetric path |
 
 ## A mute behind a large batch
@@ -38,7 +38,7 @@ After a stall of 180 ms, a relay at utilization u needs 180 × u / (1 − u) ms 
 | 6%, with no NACKs from listeners | 280 | 280 to 840 |
 
 So stale NACKs, our earlier guess, explain at most 40 ms of the silence, and congestion levels do not change. The rest of the gap is speech that plays late, probably because the
-backlog extends the playout delay. [Fewer NACKs after an overload](nacks-sustain-overload.md) did not shorten it.
+backlog extends the playout delay. [Fewer NACKs after an overload](bugs/nacks-sustain-overload.md) did not shorten it.
 
 ## A crash or pause among busy relays
 

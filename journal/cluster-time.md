@@ -12,6 +12,6 @@ sessions everywhere.
 
 With an even count, the middle clock nearer to the previous estimate wins, and a node that is cut off continues on its monotonic clock. A node that
 has just started has no estimate, so it takes the earlier clock, unless that precedes the last change. That is the remaining limit: if one of three nodes is down,
-and another starts while one clock is behind by less than the age of the last change, schedules are late by that much. The skew is reported. [Relays](slow-clock-delays-schedule.md) now decide that tie.
+and another starts while one clock is behind by less than the age of the last change, schedules are late by that much. The skew is reported. [Relays](bugs/slow-clock-delays-schedule.md) now decide that tie.
 
 The HTTPS certificate was renewed by a monotonic timer, so it stayed expired after a date was corrected. Each handshake now compares its issue time with the clock.

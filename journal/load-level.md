@@ -46,7 +46,7 @@ A listener counts as priority only while such speech flows. By membership, one p
 | 13% | 32; 45 | 13; 93 | 1; 51 | 3; 73 |
 
 The last row has the 40 ms rounds. With scaled batches and 400 headsets at 10%, 8% and 6%, priority speech was 99.96%, 99.71% and 99.94% on time, and
-ordinary speech 93%, 78% and 23%. Just below overload, NACKs rise from 0.2 to 0.6 per pair and push the relay into it; see [its fix](nacks-sustain-overload.md).
+ordinary speech 93%, 78% and 23%. Just below overload, NACKs rise from 0.2 to 0.6 per pair and push the relay into it; see [its fix](bugs/nacks-sustain-overload.md).
 
 That one seed misled us. On others, at 6%, priority speech fell to half. Its on-time share after each further change:
 

@@ -15,7 +15,7 @@ A level is held for 1 s, through the pauses between words.
 | Also rank per listener | 40 talkers in 40 channels cost 16 streams. It is a scan per pair, so only listeners with more than four channels have it |
 
 A talker who is left out only for a listener of several busy channels at first got no cue, because the talker's own crew hears the speech.
-[It now does](unheard-talker-gets-no-cue.md).
+[It now does](bugs/unheard-talker-gets-no-cue.md).
 
 ## Duplicate credentials
 

@@ -1,5 +1,5 @@
 //! Detects lasting collisions on a link that also has loss of its own.
-//! See `journal/repair-collapses-cell.md`.
+//! See `journal/bugs/repair-collapses-cell.md`.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Detects that a fast link has become slower and lossy, as after a roam to a distant access point.
-//! See `journal/loss-with-jitter-misses-target.md`.
+//! See `journal/bugs/loss-with-jitter-misses-target.md`.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Continues a call that a change of a pooled device's holder would end, unless that device carried it.
-//! See `journal/pooled-sign-in-ends-desk-call.md`.
+//! See `journal/bugs/pooled-sign-in-ends-desk-call.md`.
 
 use std::collections::BTreeSet;
 

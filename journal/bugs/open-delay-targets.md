@@ -10,7 +10,7 @@ Between sites, the codec and devices take 31.5 ms of the 150, and two Wi-Fi hops
 | --- | --- |
 | A WAN of 100 ms (p99 133) | 114.5 ms remain. The lognormal delay is below that for 86.5% of datagrams, and 98.2% of pairs of copies. At 110 ms: 63% and 86% |
 | 5% loss as 40 ms outages, on site | A frame has about 24 ms to wait. An outage's remainder exceeds that with probability 0.55, on each of two hops: 94.5% at best |
-| The same between sites | It has about 95 ms: 0.093, so 99.07% at best, if a repair left the instant that an outage ended. That needs continuous copies during outages, which [collapse cells](little-slack.md). We get 98% |
+| The same between sites | It has about 95 ms: 0.093, so 99.07% at best, if a repair left the instant that an outage ended. That needs continuous copies during outages, which [collapse cells](../little-slack.md). We get 98% |
 
 ## Attempts that failed
 

@@ -1,6 +1,6 @@
 # Another cluster's 0.1.0 directory is accepted
 
-**Found by** a review of the [directory checks](stored-integrity.md).
+**Found by** a review of the [directory checks](../stored-integrity.md).
 
 **Symptom.** A node of a cluster that 0.1.0 created starts on the 0.1.0 directory of another one, if node names and addresses are equal.
 

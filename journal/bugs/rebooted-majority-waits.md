@@ -1,6 +1,6 @@
 # A rebooted majority waits for a voter that is down
 
-**Found by** a review of the [recovery rules](control-recovery.md).
+**Found by** a review of the [recovery rules](../control-recovery.md).
 
 **Symptom.** Two of three control nodes reboot while the third is down. They refuse changes until it starts, or an operator confirms a recovery.
 

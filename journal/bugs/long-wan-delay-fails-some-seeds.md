@@ -25,7 +25,7 @@ Four of those five follow a new trunk's outage, probably from a duplicate connec
 **Cost.** A clear line with much jitter shows a queue or loss later. On `wan-limited` (32 seeds, 0.5 Mbit/s), the worse of safety-critical and priority speech is 99.6% on time,
 against 99.3% before. With a delay of 50 ms it is 83.7% against 83.6%, and after a fall of the capacity 82.8% against 82.6%.
 Over 128 seeds of the first case, 13 are under 99%, against 14, but the worst is 84% against 91%. In that seed, 39, one relay takes a standing queue of 44 ms for a longer route, as
-[before](line-capacity.md); that is still open.
+[before](../line-capacity.md); that is still open.
 
 An independent test suspected a cost on a full line of 40 ms. Over 450 seeds with a p99 of 45 ms, the mean fell from 95.4% to 95.2%, and seeds under 95% rose from 120 to 147; 366 were under 99%, and now
 365 are. Nearly all of that was in the first 200 seeds, so it may be chance. Without the assumed jitter, 123 are under 95%.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs the scenarios over several seeds, and compares the worst run with each target.
 
-Example: tools/acceptance.py peak relay-faults
+Example: tools/acceptance.py peak relay-faults limits/muster
+The name `limits` selects every file of scenarios/limits.
 
 Prints a Markdown table. The exit status is 1 if a target is missed.
 """
@@ -10,17 +11,29 @@ import argparse
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from acceptance_targets import COMMON_TARGETS, SUITES, Report, Target
+import acceptance_targets
+from acceptance_targets import COMMON_TARGETS, Report, Target
+from limit_targets import LIMIT_SUITES
 
 REPOSITORY = Path(__file__).resolve().parent.parent
+SUITES = acceptance_targets.SUITES | LIMIT_SUITES
+
+
+def select_executor(arguments: argparse.Namespace, name: str) -> str:
+    """Return the subcommand that runs the suite `name`."""
+    if SUITES[name].is_always_real:
+        return "loadtest"
+    return "simulate" if SUITES[name].is_always_simulated else str(arguments.executor)
 
 
 def run_scenario(arguments: argparse.Namespace, name: str, seed: int) -> Path:
     """Run one seed, and return the path of its report, which is absent if the run failed."""
-    executor = "simulate" if SUITES[name].is_always_simulated else arguments.executor
-    path: Path = arguments.output_directory / f"{executor}-{name}.{seed}.json"
+    executor = select_executor(arguments, name)
+    path: Path = arguments.output_directory / f"{executor}-{name.replace('/', '-')}.{seed}.json"
     if not arguments.no_run:
         path.unlink(missing_ok=True)
         stem, *overrides = name.split("+")
@@ -55,7 +68,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seeds", type=int, nargs="+", help="default: 1 to the scenario's count")
     parser.add_argument("--stray-datagrams-per-s", type=int, help="to each relay of a load test")
     parser.add_argument("--no-run", action="store_true", help="read the reports of earlier runs")
+    parser.add_argument("--jobs", type=int, default=1, help="simulated runs at a time")
     arguments = parser.parse_args()
+    arguments.scenarios = [
+        name
+        for argument in arguments.scenarios
+        for name in (LIMIT_SUITES if argument == "limits" else [argument])
+    ]
     if unknown := set(arguments.scenarios) - SUITES.keys():
         parser.error(f"scenarios must be among {', '.join(SUITES)}, got {', '.join(unknown)}")
     return arguments
@@ -67,7 +86,9 @@ def main() -> int:
     rows = []
     for name in arguments.scenarios:
         seeds = arguments.seeds or range(1, SUITES[name].seed_count + 1)
-        paths = [run_scenario(arguments, name, seed) for seed in seeds]
+        job_count = arguments.jobs if select_executor(arguments, name) == "simulate" else 1
+        with ThreadPoolExecutor(job_count) as pool:
+            paths = list(pool.map(partial(run_scenario, arguments, name), seeds))
         reports = [json.loads(path.read_text()) for path in paths if path.exists()]
         valid_count = sum(report["valid"] for report in reports)
         are_all_valid = valid_count == len(paths)

@@ -41,6 +41,7 @@ class Suite:
     seed_count: int = 3
     is_default: bool = True
     is_always_simulated: bool = False
+    is_always_real: bool = False
 
 
 def read_field(report: Report, path: str) -> float | None:

@@ -25,9 +25,10 @@ pub fn load_scenario(name: &str, overrides: &[&str]) -> Scenario {
 
 #[test]
 fn round_trips_shipped_and_generated_scenarios() {
-    let files = std::fs::read_dir(get_scenario_directory()).unwrap();
-    let shipped =
-        files.map(|entry| load_scenario(entry.unwrap().file_name().to_str().unwrap(), &[]));
+    let directories = [get_scenario_directory(), get_scenario_directory().join("limits")];
+    let entries = directories.iter().flat_map(|directory| std::fs::read_dir(directory).unwrap());
+    let files = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
+    let shipped = files.map(|path| load_scenario(path.to_str().unwrap(), &[]));
     for scenario in shipped.chain((0..200).map(generate_small_scenario)) {
         assert_eq!(Scenario::parse(&scenario.to_toml(), &[]).unwrap(), scenario);
     }
@@ -46,7 +47,8 @@ fn names_unknown_key_or_impossible_value() {
         ("colour=1", "unknown field `colour`"),
         ("network.wifi.jitter=1", "unknown field `jitter`"),
         ("events.0.disk=empty", "unknown field `disk`"),
-        ("events.1.site=0", "unknown field `site`"),
+        ("events.0.site=0", "unknown field `site`"),
+        ("events.1.site=2", "events[1].site must be in 0..=1, got 2"),
         ("events.2.disk=wet", "unknown variant `wet`"),
         ("events.2.action=reboot", "unknown variant `reboot`"),
         (&format!("events.0={{{set_network}, jitter=1}}"), "unknown field `jitter`"),

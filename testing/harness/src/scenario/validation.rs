@@ -219,7 +219,7 @@ impl Scenario {
             | FailDevices(users) => {
                 section.check_range("count", users.count, 0..=max_count)?;
                 section.check_seconds("over_s", users.over_s)?;
-                (None, Some(users.for_s))
+                (users.site, Some(users.for_s))
             }
             ApplyBatch { count } => {
                 let offline_count = self.population.enrolled_users - self.population.online_users;

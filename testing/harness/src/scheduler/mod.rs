@@ -166,7 +166,7 @@ impl ScenarioScheduler {
                 self.tasks.push(now + cluster_monitor::POLL_INTERVAL, Task::PollCluster);
             }
             Task::ProbeLiveness => {
-                self.mute_user(now);
+                self.mute_user(now, None);
             }
             Task::Finish => {
                 if self.pending_changes.is_empty()

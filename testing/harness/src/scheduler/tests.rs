@@ -221,3 +221,21 @@ fn pauses_slow_relay_for_part_of_each_period() {
         .zip([NodeCommand::Pause, NodeCommand::Resume].repeat(3));
     assert_eq!(Vec::from_iter(commands), Vec::from_iter(expected));
 }
+
+#[test]
+fn restricts_user_event_to_site() {
+    let event = "events=[{at_s=1, action='roam_headsets', site=1, count=200, for_s=1}]";
+    let (history, actions) = run_scheduler(&load_scenario("demo", &[event]), &[]);
+    let population = &history.population;
+    let roaming = std::collections::BTreeSet::from_iter(actions.iter().filter_map(
+        |(_, action)| match action {
+            Action::Headset { headset_index, command: HeadsetCommand::Roam { .. } } => {
+                Some(*headset_index)
+            }
+            _ => None,
+        },
+    ));
+    let expected = (0..population.count_headsets())
+        .filter(|&index| population.users[population.get_user_index(index)].site == 1);
+    assert!(!roaming.is_empty() && roaming.into_iter().eq(expected));
+}

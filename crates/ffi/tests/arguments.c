@@ -1,5 +1,5 @@
 /* Calls each function through the header, with valid and invalid arguments. It sends nothing.
- * Usage: arguments CREDENTIALS_FILE. crates/quayvox/tests/c_interface.rs runs it. */
+ * Usage: arguments CREDENTIALS_FILE. crates/quayvox/tests/integration/c_interface.rs runs it. */
 #include <assert.h>
 #include <math.h>
 #include <string.h>

@@ -1,16 +1,14 @@
 //! `quayvox loadtest`. A loaded machine may make a run invalid, so these tests assert what the
 //! injection does, and no on-time share.
 
-mod support;
-
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
-use serde_json::Value;
-use support::{
+use crate::support::{
     ChildGuard, DevCluster, create_command, is_process_running, wait_for_value, wait_until,
 };
+use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
+use serde_json::Value;
 
 const SECRET_VARIABLE: &str = "QUAYVOX_LOADTEST_SECRET";
 const SCENARIO: &str = r#"
@@ -164,9 +162,9 @@ fn reports_an_invalid_run_when_its_own_timers_are_late() {
     let mut loadtest =
         ChildGuard::spawn(create_loadtest(directory.path(), &[]).stdout(Stdio::null()));
     let status = wait_for_value("the run ends", || {
-        support::send_signal(loadtest.0.id(), libc::SIGSTOP);
+        crate::support::send_signal(loadtest.0.id(), libc::SIGSTOP);
         std::thread::sleep(std::time::Duration::from_millis(20));
-        support::send_signal(loadtest.0.id(), libc::SIGCONT);
+        crate::support::send_signal(loadtest.0.id(), libc::SIGCONT);
         loadtest.0.try_wait().unwrap()
     });
     let report = std::fs::read(directory.path().join("report.json")).unwrap();

@@ -1,11 +1,9 @@
 //! Relays that are dead, lossy or overloaded must not affect the speech that others can carry.
 
-mod support;
-
+use crate::support::run_scenario;
 use quayvox_harness::{Scenario, analyze};
 use quayvox_simulator::simulate_scenario;
 use rayon::prelude::*;
-use support::run_scenario;
 
 #[test]
 fn loss_at_one_relays_port_is_repaired_for_all_listeners() {

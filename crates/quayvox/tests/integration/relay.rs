@@ -1,15 +1,13 @@
 //! The relay process: configuration errors, monitoring, drain and certificate renewal.
 
-mod support;
-
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::time::{Duration, SystemTime};
 
+use crate::support::{DevCluster, create_command, wait_until};
 use quayvox_cluster::NodeDirectory;
 use quayvox_node::pki::{CertificateAuthority, Subject};
 use quayvox_node::{Credentials, NodeConfig};
-use support::{DevCluster, create_command, wait_until};
 
 const RELAY: &str = "relay-0-0";
 const CONTROL: &str = "control-0";
@@ -99,12 +97,13 @@ fn drains_on_sigterm_and_is_ready_only_while_current() {
 fn a_removed_relay_is_not_ready_even_after_a_restart() {
     let cluster = DevCluster::start(&["--control-nodes", "1"]);
     let config = load_config(&cluster, RELAY);
-    support::expect_success(cluster.run_ctl(&["node", "remove", RELAY]));
+    crate::support::expect_success(cluster.run_ctl(&["node", "remove", RELAY]));
     wait_until("the relay stops serving", || fetch_page(&config, "/readyz").starts_with("removed"));
     cluster.kill_node(RELAY);
     let command = &cluster.get_node(RELAY).command;
-    let _relay =
-        support::ChildGuard::spawn(std::process::Command::new(&command[0]).args(&command[1..]));
+    let _relay = crate::support::ChildGuard::spawn(
+        std::process::Command::new(&command[0]).args(&command[1..]),
+    );
     wait_until("the relay stays removed", || fetch_page(&config, "/readyz").starts_with("removed"));
 }
 

@@ -1,13 +1,11 @@
 //! `quayvox ctl roster` on a running cluster.
 
-mod support;
-
 use std::fs;
 
+use crate::support::*;
 use quayvox_api::jiff::{SignedDuration, Timestamp};
 use quayvox_routing::Role;
 use serde_json::{Value, json};
-use support::*;
 
 /// Returns the cluster, and the path of a roster that swaps its two users.
 fn start_day_shift() -> (DevCluster, String) {

@@ -1,13 +1,9 @@
 //! Runs the example of `docs/embedding.md` against a real cluster.
 
-#[path = "../../headset/examples/announcer.rs"]
-mod announcer;
-mod support;
-
 use std::time::Instant;
 
-use announcer::{Client, announce_tone};
-use support::{DevCluster, TIMEOUT};
+use crate::announcer::{Client, announce_tone};
+use crate::support::{DevCluster, TIMEOUT};
 
 #[test]
 fn a_listener_hears_the_embedded_announcer() {

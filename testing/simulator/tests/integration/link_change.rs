@@ -1,8 +1,6 @@
 //! Links whose loss and delay change after the headsets have measured them, and links whose
 //! minimum delay is low although many datagrams are late.
 
-mod support;
-
 use rayon::prelude::*;
 
 const CLEAN_LINK: &str = "delay_median_ms=0.05";
@@ -18,7 +16,7 @@ fn assert_on_time(initial_keys: &str, keys: &str) {
             format!("events=[{{at_s=0, action='set_network', link='wifi', for_s=40, {keys}}}]"),
         ];
         let report =
-            support::run_scenario("link-change", &overrides.each_ref().map(String::as_str));
+            crate::support::run_scenario("link-change", &overrides.each_ref().map(String::as_str));
         let percent = report.on_time_percent.all.unwrap();
         assert!(percent >= 99.0, "{percent}% on time with seed {seed} and {keys}");
     });
@@ -54,6 +52,7 @@ fn a_fast_link_that_gains_loss_and_jitter_is_on_time_over_the_next_15_s() {
         "events=[{at_s=0, action='set_network', link='wifi', for_s=15, loss_percent=5, \
          late_percent=100, late_extra_ms=[0, 8]}]",
     ];
-    let percent = support::run_scenario("wan-fallback", &overrides).on_time_percent.all.unwrap();
+    let percent =
+        crate::support::run_scenario("wan-fallback", &overrides).on_time_percent.all.unwrap();
     assert!(percent >= 99.0, "{percent}% on time after the change");
 }

@@ -1,8 +1,6 @@
 //! Headsets use the relay that delivers frames on time.
 
-mod support;
-
-use support::run_scenario;
+use crate::support::run_scenario;
 
 #[test]
 fn a_stalling_relay_is_left_whatever_its_pause_pattern() {

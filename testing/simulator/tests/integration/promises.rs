@@ -22,7 +22,7 @@ fn replays_a_seed_exactly() {
 
 #[test]
 fn gives_the_same_history_on_any_number_of_threads() {
-    let text = include_str!("../../../scenarios/demo.toml");
+    let text = include_str!("../../../../scenarios/demo.toml");
     let overrides =
         ["population.enrolled_users=500", "population.online_users=500"].map(String::from);
     let scenario = Scenario::parse(text, &overrides).unwrap();
@@ -35,7 +35,7 @@ fn gives_the_same_history_on_any_number_of_threads() {
 
 #[test]
 fn plays_on_time_through_loss_moves_and_a_relay_crash() {
-    let scenario = Scenario::parse(include_str!("../../../scenarios/demo.toml"), &[]).unwrap();
+    let scenario = Scenario::parse(include_str!("../../../../scenarios/demo.toml"), &[]).unwrap();
     let report = analyze(&simulate_scenario(&scenario).unwrap());
     let summary = report.format_summary();
     assert!(report.is_success(), "{summary}");
@@ -47,7 +47,7 @@ fn plays_on_time_through_loss_moves_and_a_relay_crash() {
 fn plays_on_time_between_sites_over_a_long_wan_with_jitter() {
     let overrides =
         ["duration_s=16", "network.wan.delay_median_ms=55", "network.wan.delay_p99_ms=75"];
-    let text = include_str!("../../../scenarios/sweep.toml");
+    let text = include_str!("../../../../scenarios/sweep.toml");
     let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
     let report = analyze(&simulate_scenario(&scenario).unwrap());
     assert!(report.on_time_percent.cross_site.unwrap() >= 99.9, "{}", report.format_summary());
@@ -61,7 +61,7 @@ fn decoded_audio_agrees_with_the_record_under_ducking_and_device_failures() {
         "population.second_headset_percent=10",
         "events=[{at_s=1, action='fail_devices', count=30, over_s=3, for_s=1.5}]",
     ];
-    let text = include_str!("../../../scenarios/demo.toml");
+    let text = include_str!("../../../../scenarios/demo.toml");
     let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
     let population = Population::new(&scenario);
     let agents = RunArgs::default().build_agent_configs(&scenario, &population, 50.0).unwrap();
@@ -87,7 +87,7 @@ fn find_inflated_receipt(failure_events: &str) -> Option<(u32, u32)> {
         "channel_groups.team.recorded=true",
         failure_events,
     ];
-    let text = include_str!("../../../scenarios/sweep.toml");
+    let text = include_str!("../../../../scenarios/sweep.toml");
     let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
     let history = simulate_scenario(&scenario).unwrap();
     let report = analyze(&history);

@@ -1,8 +1,6 @@
 //! A cell far past its capacity, whose talkers all start at once, must recover by itself.
 
-mod support;
-
-use support::run_scenario;
+use crate::support::run_scenario;
 
 #[test]
 fn handshakes_do_not_keep_a_lossy_cell_collapsed() {

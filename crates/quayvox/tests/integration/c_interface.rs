@@ -1,10 +1,5 @@
 //! Compiles the C programs of `crates/ffi`, and runs them against a real cluster.
 
-#[expect(dead_code, reason = "the embedding test uses the rest")]
-#[path = "../../headset/examples/announcer.rs"]
-mod announcer;
-mod support;
-
 use std::f32::consts::TAU;
 use std::fs::{self, File};
 use std::io::Write;
@@ -12,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
-use announcer::Client;
+use crate::announcer::Client;
+use crate::support::{ChildGuard, DevCluster, TIMEOUT, expect_success, wait_for_value, wait_until};
 use quayvox_node::Credentials;
 use quayvox_node::pki::{CertificateAuthority, Subject};
 use serde_json::Value;
-use support::{ChildGuard, DevCluster, TIMEOUT, expect_success, wait_for_value, wait_until};
 
 /// 100 ms.
 const WINDOW_SAMPLE_COUNT: usize = 4800;

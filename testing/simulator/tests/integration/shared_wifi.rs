@@ -1,10 +1,8 @@
 //! Short runs of the `cell-*` scenarios: repair must not collapse a cell, or keep it collapsed.
 
-mod support;
-
+use crate::support::run_scenario;
 use quayvox_harness::Report;
 use rayon::prelude::*;
-use support::run_scenario;
 
 #[test]
 fn a_full_cell_stays_on_time() {

@@ -1,17 +1,15 @@
 //! `quayvox dev` and `quayvox init`.
 
-mod support;
-
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Output;
 
+use crate::support::{
+    ChildGuard, DevCluster, create_command, expect_success, is_process_running, wait_until,
+};
 use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
 use quayvox_routing::Role;
 use serde_json::json;
-use support::{
-    ChildGuard, DevCluster, create_command, expect_success, is_process_running, wait_until,
-};
 
 fn count_running_nodes(cluster: &DevCluster) -> usize {
     cluster.file.nodes.iter().filter(|node| is_process_running(node.pid.unwrap())).count()

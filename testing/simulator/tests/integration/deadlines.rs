@@ -1,7 +1,5 @@
 //! Speech with little slack, on scaled-down scenarios.
 
-mod support;
-
 use rayon::prelude::*;
 
 /// The largest site of `ten-times`, at a tenth of its size and with a tenth of two cores per relay.
@@ -23,7 +21,7 @@ fn a_relay_restart_during_a_surge_of_moves_leaves_no_gap_over_200_ms() {
         "events=[{at_s=1, action='move_users', group='team', count=1000, over_s=14}, \
          {at_s=3, action='kill_relay', site=0, for_s=3, disk='empty'}]",
     ];
-    let report = support::run_scenario("ten-times", &overrides);
+    let report = crate::support::run_scenario("ten-times", &overrides);
     println!("{}", report.format_summary());
     assert!(report.failover_count >= 80);
     assert!(report.gap_ms.unwrap().max <= 200.0);
@@ -39,7 +37,7 @@ fn run_small_sweep(overrides: &[&str]) -> quayvox_harness::Report {
         "channel_groups.team.cross_site_percent=40",
         "channel_groups.dispatch.member_count=4",
     ];
-    let report = support::run_scenario("sweep", &[&scale, overrides].concat());
+    let report = crate::support::run_scenario("sweep", &[&scale, overrides].concat());
     println!("{}", report.format_summary());
     report
 }

@@ -7,7 +7,7 @@ fn audio_resumes_within_a_second_after_all_active_relays_crash() {
         let overrides =
             [format!("seed={seed}"), format!("cluster.active_relays_per_site={active_count}")];
         let mut scenario =
-            Scenario::parse(include_str!("../../../scenarios/spare-takeover.toml"), &overrides)
+            Scenario::parse(include_str!("../../../../scenarios/spare-takeover.toml"), &overrides)
                 .unwrap();
         scenario.events.resize(1 + active_count, scenario.events[1].clone());
         let report = analyze(&simulate_scenario(&scenario).unwrap());

@@ -267,7 +267,7 @@ fn audio_resumes_within_1_s_of_a_relays_restart_that_follows_a_queue() {
 }
 
 /// A path relative to `scenarios/`.
-const RELAY_OVERLOAD: &str = "../testing/simulator/tests/relay_overload";
+const RELAY_OVERLOAD: &str = "../testing/simulator/tests/integration/relay_overload";
 
 #[test]
 fn a_relay_near_its_capacity_stays_on_time() {

@@ -34,7 +34,10 @@ fn run_limited(overrides: &[&str]) -> (History, Report) {
         "channel_groups.lift.active_talkers=3",
         "channel_groups.all_call.member_count=20",
     ];
-    run_scenario(include_str!("../../../scenarios/wan-limited.toml"), &[&scale, overrides].concat())
+    run_scenario(
+        include_str!("../../../../scenarios/wan-limited.toml"),
+        &[&scale, overrides].concat(),
+    )
 }
 
 #[test]
@@ -149,7 +152,7 @@ fn short_outages_of_a_fast_line_shed_nothing() {
     }
 }
 
-const FALLBACK: &str = include_str!("../../../scenarios/wan-fallback.toml");
+const FALLBACK: &str = include_str!("../../../../scenarios/wan-fallback.toml");
 
 #[test]
 fn a_site_without_relays_keeps_its_safety_critical_speech_on_a_slow_line() {
@@ -173,7 +176,7 @@ fn audio_resumes_within_a_second_when_a_site_loses_both_relays() {
 #[test]
 fn a_fallback_takes_at_most_a_second_on_any_seed() {
     let site_loss = ["warm_up_s=3", "duration_s=6", "network.wan.capacity_mbit_s=0"];
-    let drain_crash = include_str!("../../../scenarios/drain-crash.toml");
+    let drain_crash = include_str!("../../../../scenarios/drain-crash.toml");
     (1..=24).into_par_iter().for_each(|seed| {
         let seed = format!("seed={seed}");
         for (text, overrides) in [(FALLBACK, &site_loss[..]), (drain_crash, &[])] {
@@ -193,7 +196,10 @@ fn run_detour(overrides: &[&str]) -> (History, Report) {
         "channel_groups.team.member_count=60",
         "channel_groups.team.active_talkers=9",
     ];
-    run_scenario(include_str!("../../../scenarios/wan-detour.toml"), &[&scale, overrides].concat())
+    run_scenario(
+        include_str!("../../../../scenarios/wan-detour.toml"),
+        &[&scale, overrides].concat(),
+    )
 }
 
 #[test]

@@ -1,0 +1,4 @@
+//! The crate's integration tests, in one binary so that it is linked once.
+
+mod known_issues;
+mod recovery_model;

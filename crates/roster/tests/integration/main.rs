@@ -1,0 +1,5 @@
+//! The crate's integration tests, in one binary so that it is linked once.
+
+mod numbers;
+mod roster;
+mod saved_files;

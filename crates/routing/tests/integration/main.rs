@@ -1,0 +1,10 @@
+//! The crate's integration tests, in one binary so that it is linked once.
+
+mod active_relays;
+mod alert_audience;
+mod changes;
+mod content;
+mod limits;
+mod properties;
+mod right_ids;
+mod shift;

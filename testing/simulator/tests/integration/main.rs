@@ -1,0 +1,19 @@
+//! The crate's integration tests, in one binary so that it is linked once.
+
+mod cut_off_site;
+mod deadlines;
+mod degraded_relays;
+mod known_issues;
+mod link_change;
+mod overloaded_cell;
+mod promises;
+mod recording;
+mod relay_choice;
+mod relay_overload;
+mod relay_rollback;
+mod shared_wifi;
+mod spare_takeover;
+mod supervision;
+mod support;
+mod two_links;
+mod wan;

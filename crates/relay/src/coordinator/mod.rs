@@ -14,6 +14,7 @@ mod health;
 mod ingress;
 mod lifecycle;
 mod outbox;
+mod pacer;
 mod peer_connections;
 mod peers;
 mod pending;
@@ -22,6 +23,7 @@ mod recovery;
 mod replica;
 mod reports;
 mod revisions;
+mod session_views;
 mod sessions;
 mod stated_rights;
 mod store;
@@ -67,6 +69,7 @@ pub struct Coordinator {
     stated_rights: stated_rights::StatedRights,
     catch_up: catch_up::CatchUp,
     sessions: sessions::Sessions,
+    pacer: pacer::Pacer,
     channels: channels::Channels,
     presence: presence::PresenceTable,
     peers: peers::Peers,
@@ -100,6 +103,7 @@ impl Coordinator {
             stated_rights: stated_rights::StatedRights::new(config.keyring.clone()),
             catch_up: catch_up::CatchUp::new(config.node),
             sessions: sessions::Sessions::new(worker_count),
+            pacer: Default::default(),
             channels: Default::default(),
             presence: Default::default(),
             peers: peers::Peers::new(&config),
@@ -259,6 +263,7 @@ impl Timed for Coordinator {
                 Timer::MeshPresence => self.announce_presence(Scope::Mesh),
                 Timer::SitePresence => self.announce_presence(Scope::Remote),
                 Timer::ChannelRefresh => self.refresh_deferred_channels(now),
+                Timer::Pacing => self.serve_due_slots(now),
                 Timer::Report => self.send_session_reports(),
             }
         }

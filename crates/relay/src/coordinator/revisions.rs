@@ -1,7 +1,7 @@
 //! Passes revisions from the control nodes and peers to the replica, and from the replica to the
 //! forwarders and headsets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -330,12 +330,9 @@ impl Coordinator {
             self.stated_rights.apply_statements(applied, self.snapshot.as_ref());
         changes.extend(self.alert_routes.extend_snapshot(&mut snapshot));
         let (mut connections, mut channels, mut has_new_topology) =
-            (BTreeSet::new(), BTreeSet::new(), false);
+            (BTreeMap::new(), BTreeSet::new(), false);
         for affected in changes.iter().chain(&overridden) {
-            connections
-                .extend(affected.users.iter().flat_map(|id| self.sessions.iter_connections(*id)));
-            connections
-                .extend(affected.slices.iter().flat_map(|id| self.channels.iter_listeners(*id)));
+            self.choose_paces(&snapshot, affected, &mut connections);
             channels.extend(affected.channels.iter().copied());
             has_new_topology |= affected.topology;
             self.mark_affected_channels(&snapshot, affected);
@@ -352,8 +349,8 @@ impl Coordinator {
             self.maintain_peers(now);
             self.synchronize_all_sessions(now);
         }
-        for connection in connections {
-            self.synchronize_session(now, connection);
+        for (connection, pace) in connections {
+            self.synchronize_session_at(now, connection, pace);
         }
         self.release_newer_sessions(now);
         if has_new_revision && self.alerts.has_pending_alerts() {

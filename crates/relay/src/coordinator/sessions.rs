@@ -11,10 +11,11 @@ use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::Availability;
-use quayvox_routing::{HeadsetId, Revision, SiteId, Snapshot, UserId, View};
+use quayvox_routing::{HeadsetId, Revision, SiteId, Snapshot, UserId};
 use slab::Slab;
 
 use super::peers::Scope;
+use super::session_views::SessionViews;
 use super::timed_out_sessions::TimedOutSessions;
 use super::{Coordinator, Handshake};
 use crate::rate_limit::RateLimiter;
@@ -47,8 +48,7 @@ pub(super) struct AttachedSession {
     /// When the headset last announced a power-off or a sign-out on a safety-critical channel.
     pub departed_at: Option<LocalTime>,
     pub channels: ChannelList,
-    /// The base of the next view update.
-    pub sent_view: Option<View>,
+    pub views: SessionViews,
     pub sent_topology: Revision,
     pub sent_alert_channels: quayvox_routing::AlertChannels,
     /// The headset has signed rights up to this revision.
@@ -75,8 +75,6 @@ pub(super) struct Sessions {
     by_user: BTreeSet<(UserId, ConnectionId)>,
     /// Each forwarder's allocated session indices.
     indices: Vec<Slab<()>>,
-    /// When to send a whole view, if the last update is still not applied.
-    pub view_deadlines: BTreeMap<ConnectionId, LocalTime>,
     pub timed_out: TimedOutSessions,
     /// When each user fell silent at any relay with no power-off, unless the user has returned since.
     pub contact_loss_times: BTreeMap<UserId, LocalTime>,
@@ -94,7 +92,6 @@ impl Sessions {
             by_connection: BTreeMap::new(),
             by_user: BTreeSet::new(),
             indices: vec![Slab::new(); worker_count],
-            view_deadlines: BTreeMap::new(),
             timed_out: TimedOutSessions::new(),
             contact_loss_times: BTreeMap::new(),
             close_times: BTreeMap::new(),
@@ -251,7 +248,7 @@ impl Coordinator {
             is_discovery: attach.is_discovery,
             departed_at: None,
             channels: ChannelList::new(),
-            sent_view: None,
+            views: SessionViews::new(&attach),
             sent_alert_channels: Default::default(),
             sent_rights: applied,
             stored_rights: None,
@@ -360,7 +357,6 @@ impl Coordinator {
         self.recorders.remove_headset(connection);
         self.sessions.by_user.remove(&(session.subject, connection));
         self.sessions.by_user.remove(&(session.user, connection));
-        self.sessions.view_deadlines.remove(&connection);
         self.sessions.indices[usize::from(worker)].remove(index as usize);
         self.outbox.instruct_worker(worker.into(), Instruction::RemoveSession { index });
         self.update_local_presence(now, session.user);
@@ -465,10 +461,8 @@ impl Coordinator {
         let previous = std::mem::replace(&mut session.state, state);
         let ends_discovery = state.is_primary && std::mem::take(&mut session.is_discovery);
         let (subject, headset, user) = (session.subject, session.headset, session.user);
-        if state.applied.is_some()
-            && state.applied >= session.sent_view.as_ref().map(|view| view.revision)
-        {
-            self.sessions.view_deadlines.remove(&connection);
+        if let Some(applied) = state.applied {
+            session.views.record_confirmation(now, applied);
         }
         let was_present =
             self.compute_presence(user, Scope::Mesh) > Some(Availability::Unreachable);
@@ -486,6 +480,9 @@ impl Coordinator {
         }
         if ends_discovery {
             self.synchronize_session(now, connection);
+        }
+        if state.is_primary && !previous.is_primary {
+            self.request_slot(now, connection);
         }
     }
 

@@ -19,6 +19,8 @@ pub(super) enum Timer {
     SitePresence,
     /// Recomputes the destinations and reachability of large channels.
     ChannelRefresh,
+    /// Serves the headsets whose slots are due.
+    Pacing,
     /// Reports changed sessions to the control nodes.
     Report,
 }

@@ -1,61 +1,93 @@
-//! Keeps each headset's enrolment, channels, view and topology in step with the snapshot.
+//! Keeps each headset's enrolment, channels, view and topology in step with the snapshot. See
+//! `journal/view-delivery.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayvox_protocol::access::RelayMessage;
 use quayvox_protocol::signing::SignedRights;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
+use quayvox_routing::{Affected, ChannelId, Snapshot, View};
 
 use super::Coordinator;
 use super::alert_routes::update_alert_channels;
 
-/// A reachable headset that has not applied an update after this long gets a whole view.
-const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+/// A reachable headset that has not answered an update after this long gets a whole view.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for an update that only a ping confirms. Slow pings are 1.32 s apart.
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+/// This many headsets of one access point can answer both relays at once without making speech late.
+const MAX_IMMEDIATE_USER_COUNT: usize = 16;
+
+/// When a session's reliable messages leave. In ascending urgency.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Pace {
+    /// They wait for its slot.
+    Paced,
+    /// Its slot has come. A standby leaves the view to the primary.
+    InSlot,
+    Immediate,
+}
 
 impl Coordinator {
+    /// Adds the sessions that `affected` concerns to `paces`. The changed users, and then the
+    /// listeners of small channels, get it at once if they are few.
+    pub(super) fn choose_paces(
+        &self,
+        snapshot: &Snapshot,
+        affected: &Affected,
+        paces: &mut BTreeMap<ConnectionId, Pace>,
+    ) {
+        let count_listeners = |id: &ChannelId| {
+            let channel = snapshot.channels.get(id);
+            channel.map_or(0, |channel| {
+                snapshot.iter_audience(channel).take(1 + MAX_IMMEDIATE_USER_COUNT).count()
+            })
+        };
+        let is_few = |user_count: usize| user_count <= MAX_IMMEDIATE_USER_COUNT;
+        let crew_sizes = affected.slices.iter().map(count_listeners).filter(|count| is_few(*count));
+        let has_few_users = is_few(affected.users.len());
+        let has_few_crew_members = has_few_users && is_few(crew_sizes.sum());
+        let mut add_session = |connection, is_immediate| {
+            let pace = paces.entry(connection).or_insert(Pace::Paced);
+            *pace = if is_immediate { Pace::Immediate } else { *pace };
+        };
+        for connection in affected.users.iter().flat_map(|id| self.sessions.iter_connections(*id)) {
+            add_session(connection, has_few_users);
+        }
+        for id in &affected.slices {
+            let is_immediate = has_few_crew_members && is_few(count_listeners(id));
+            for connection in self.channels.iter_listeners(*id) {
+                add_session(connection, is_immediate);
+            }
+        }
+    }
+
     pub(super) fn synchronize_session(&mut self, now: LocalTime, connection: ConnectionId) {
-        let Some(session) = self.sessions.by_connection.get(&connection) else { return };
-        if let Err(reason) =
-            self.check_enrolment(session.subject, session.headset, session.state.applied)
-        {
-            return self.refuse_headset(now, connection, reason);
+        self.synchronize_session_at(now, connection, Pace::Immediate);
+    }
+
+    pub(super) fn synchronize_all_sessions(&mut self, now: LocalTime) {
+        for connection in self.sessions.collect_connections() {
+            self.synchronize_session_at(now, connection, Pace::Paced);
         }
-        let Some(snapshot) = &self.snapshot else { return };
-        let (previous_user, user) = (session.user, snapshot.get_acting_user(session.subject));
-        if user != previous_user {
-            self.sessions.set_user(connection, user, &mut self.outbox);
-            self.set_session_channels(connection, &[]);
-            self.update_local_presence(now, previous_user);
-            self.update_local_presence(now, user);
-            self.alerts.invalidate_connection(connection);
-        }
-        let Some(snapshot) = &self.snapshot else { return };
-        let Some(user) = snapshot.users.get(&user) else { return };
-        if self.replica.recovery.may_forward() {
-            self.set_session_channels(connection, &snapshot.collect_heard_channels(user));
-        }
-        // A view shows one revision exactly, without stated rights.
-        let Some(snapshot) = self.replica.get_applied() else { return };
+    }
+
+    pub(super) fn synchronize_session_at(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        mut pace: Pace,
+    ) {
+        let Some(view) = self.update_session_routes(now, connection) else { return };
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
-        // A view that is ahead of the headset's own relay would stop the speech of its site.
-        if session.is_discovery && session.state.applied.is_some() {
-            return;
-        }
-        let recovery = &self.replica.recovery;
-        if session.state.applied.is_none() && !recovery.is_current() && !recovery.accepts_minority()
-        {
-            // These routes are known to be old, so a starting headset exchanges only alerts.
-            self.sessions.view_deadlines.insert(connection, now + VIEW_TIMEOUT);
-            return;
-        }
-        let Some(view) = snapshot.build_view(session.subject) else { return };
-        if session
-            .sent_view
-            .as_ref()
-            .is_some_and(|sent| sent.user.holding_changed_at != view.user.holding_changed_at)
-        {
+        let base = session.views.base.as_ref();
+        let is_attaching = base.is_none();
+        if base.is_some_and(|base| base.user.holding_changed_at != view.user.holding_changed_at) {
+            // The new holder's alerts must follow the view.
             self.alerts.invalidate_connection(connection);
+            pace = Pace::Immediate;
         }
         if let Some(message) = self.snapshot.as_ref().and_then(|routes| {
             let current = routes.collect_alert_channels(routes.users.get(&session.user)?);
@@ -63,59 +95,147 @@ impl Coordinator {
         }) {
             self.outbox.send_message(connection, message.into_bytes());
         }
-        let rights_revision = Some(view.get_rights_revision());
-        if session.sent_rights < rights_revision && self.replica.is_applied_verified() {
-            session.sent_rights = rights_revision;
+        let needs_slot = [
+            self.update_rights(connection, &view, pace),
+            self.update_view(now, connection, view, pace),
+            self.update_topology(connection, is_attaching, pace),
+        ];
+        if needs_slot.contains(&true) {
+            self.request_slot(now, connection);
+        }
+    }
+
+    /// Updates the session's enrolment, user and channels. Returns its view, if it may get one.
+    fn update_session_routes(&mut self, now: LocalTime, connection: ConnectionId) -> Option<View> {
+        let session = self.sessions.by_connection.get(&connection)?;
+        if let Err(reason) =
+            self.check_enrolment(session.subject, session.headset, session.state.applied)
+        {
+            self.refuse_headset(now, connection, reason);
+            return None;
+        }
+        let previous_user = session.user;
+        let user = self.snapshot.as_ref()?.get_acting_user(session.subject);
+        if user != previous_user {
+            self.sessions.set_user(connection, user, &mut self.outbox);
+            self.set_session_channels(connection, &[]);
+            self.update_local_presence(now, previous_user);
+            self.update_local_presence(now, user);
+            self.alerts.invalidate_connection(connection);
+        }
+        let snapshot = self.snapshot.as_ref()?;
+        let user = snapshot.users.get(&user)?;
+        if self.replica.recovery.may_forward() {
+            self.set_session_channels(connection, &snapshot.collect_heard_channels(user));
+        }
+        // A view shows one revision exactly, without stated rights.
+        let snapshot = self.replica.get_applied()?;
+        let session = self.sessions.by_connection.get_mut(&connection)?;
+        // A view that is ahead of the headset's own relay would stop the speech of its site.
+        if session.is_discovery && session.state.applied.is_some() {
+            return None;
+        }
+        let recovery = &self.replica.recovery;
+        if session.state.applied.is_none() && !recovery.is_current() && !recovery.accepts_minority()
+        {
+            // These routes are known to be old, so a starting headset exchanges only alerts.
+            session.views.await_revision(now, None, REPLY_TIMEOUT);
+            return None;
+        }
+        snapshot.build_view(session.subject)
+    }
+
+    /// Sends the statement of the user's rights if they have changed. Returns whether it must wait
+    /// for a slot.
+    fn update_rights(&mut self, connection: ConnectionId, view: &View, pace: Pace) -> bool {
+        let session = self.sessions.by_connection.get_mut(&connection);
+        let Some((session, snapshot)) = session.zip(self.replica.get_applied()) else {
+            return false;
+        };
+        let revision = Some(view.get_rights_revision());
+        let is_outdated = session.sent_rights < revision && self.replica.is_applied_verified();
+        if is_outdated && pace > Pace::Paced {
+            session.sent_rights = revision;
             let signed =
                 SignedRights::sign(&snapshot.extract_rights(&view.user), &*self.config.keyring);
             self.outbox.send_message(connection, RelayMessage::Rights(signed).into_bytes());
         }
-
-        let is_attaching = session.sent_view.is_none();
-        let is_sent = session.sent_view.as_ref().is_some_and(|sent| sent.revision == view.revision);
-        if Some(view.revision) == session.state.applied {
-            session.sent_view = Some(view);
-        } else if (self.lifecycle.is_current() || self.replica.is_applied_verified())
-            && !is_sent
-            && Some(view.revision) > session.state.applied
-        {
-            let update = RelayMessage::View(view.diff(session.sent_view.as_ref()));
-            self.outbox.send_message(connection, update.into_bytes());
-            session.sent_view = Some(view);
-            self.sessions.view_deadlines.entry(connection).or_insert(now + VIEW_TIMEOUT);
-        }
-        if session.sent_topology < snapshot.topology.revision {
-            let previous =
-                std::mem::replace(&mut session.sent_topology, snapshot.topology.revision);
-            let own_site = self.peers.own_site.unwrap_or_default();
-            let slice = self.topology_slices.get_slice(&snapshot.topology, session.site, own_site);
-            // Another relay may have sent a change that this one applied together with its reversal.
-            if is_attaching || previous < slice.changed_at {
-                self.outbox.send_message(connection, slice.message.clone());
-            }
-        }
+        is_outdated && pace == Pace::Paced
     }
 
-    pub(super) fn synchronize_all_sessions(&mut self, now: LocalTime) {
-        for connection in self.sessions.collect_connections() {
-            self.synchronize_session(now, connection);
+    /// Like `update_rights`, for the view.
+    fn update_view(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        view: View,
+        pace: Pace,
+    ) -> bool {
+        let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return false };
+        let (views, revision) = (&mut session.views, Some(view.revision));
+        if revision == session.state.applied {
+            views.base = Some(view);
+            return false;
         }
+        if !(self.lifecycle.is_current() || self.replica.is_applied_verified())
+            || revision < session.state.applied
+            || revision == views.base.as_ref().map(|base| base.revision)
+        {
+            return false;
+        }
+        let timeout = if pace == Pace::Immediate { REPLY_TIMEOUT } else { PING_TIMEOUT };
+        views.await_revision(now, revision, timeout);
+        // A standby has no base once a ping has shown that the primary's update is missing.
+        let is_sender = session.state.is_primary || views.base.is_none();
+        if pace == Pace::Immediate || pace == Pace::InSlot && is_sender {
+            let update = RelayMessage::View(view.diff(views.base.as_ref()));
+            self.outbox.send_message(connection, update.into_bytes());
+            views.base = Some(view);
+        }
+        pace == Pace::Paced && is_sender
+    }
+
+    /// Like `update_rights`, for the topology.
+    fn update_topology(
+        &mut self,
+        connection: ConnectionId,
+        is_attaching: bool,
+        pace: Pace,
+    ) -> bool {
+        let session = self.sessions.by_connection.get_mut(&connection);
+        let Some((session, snapshot)) = session.zip(self.replica.get_applied()) else {
+            return false;
+        };
+        if session.sent_topology >= snapshot.topology.revision {
+            return false;
+        }
+        let own_site = self.peers.own_site.unwrap_or_default();
+        let slice = self.topology_slices.get_slice(&snapshot.topology, session.site, own_site);
+        // Another relay may have sent a change that this one applied together with its reversal.
+        if is_attaching || session.sent_topology < slice.changed_at {
+            if pace == Pace::Paced {
+                return true;
+            }
+            self.outbox.send_message(connection, slice.message.clone());
+        }
+        session.sent_topology = snapshot.topology.revision;
+        false
     }
 
     pub(super) fn send_whole_view(&mut self, now: LocalTime, connection: ConnectionId) {
         if let Some(session) = self.sessions.by_connection.get_mut(&connection) {
-            session.sent_view = None;
+            session.views.base = None;
             self.synchronize_session(now, connection);
         }
     }
 
     pub(super) fn repeat_unapplied_views(&mut self, now: LocalTime) {
-        let sessions = &mut self.sessions;
-        let overdue = sessions.view_deadlines.extract_if(.., |connection, deadline| {
-            *deadline <= now && sessions.by_connection[connection].state.is_reachable
+        let sessions = self.sessions.by_connection.iter_mut();
+        let overdue = sessions.filter_map(|(connection, session)| {
+            (session.state.is_reachable && session.views.take_overdue(now)).then_some(*connection)
         });
-        for (connection, _) in overdue.collect::<Vec<_>>() {
-            self.send_whole_view(now, connection);
+        for connection in Vec::from_iter(overdue) {
+            self.request_slot(now, connection);
         }
     }
 }

@@ -118,6 +118,8 @@ fn a_headset_gets_only_its_part_of_the_topology() {
         cluster.headsets[0].topologies.clear();
         let node = format!("node{port}");
         cluster.commit_operation(UpdateNode { node, draining: Some(true), ..Default::default() });
+        // The standby's slot.
+        cluster.run_for_ms(500);
         let node_counts =
             cluster.headsets[0].topologies.iter().map(|topology| topology.nodes.len());
         assert_eq!(Vec::from_iter(node_counts), vec![1 + 6 + 2 * 3; expected_message_count]);

@@ -38,7 +38,7 @@ test: voice-module lint
 	cargo test --locked --workspace --no-fail-fast -- --skip $(ECHO_TEST)
 	cargo test --locked --workspace --test headset $(ECHO_TEST)
 	$(PYTHON) -m pytest --quiet crates/console/tests
-	$(PYTHON) -m pytest --quiet --numprocesses $$((($$(nproc) + 3) / 4)) --dist worksteal testing/processes
+	$(PYTHON) -m pytest --quiet testing/processes
 
 lint: test-packages .venv/test.installed crates/console/node_modules
 	cargo fmt --all --check

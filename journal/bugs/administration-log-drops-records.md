@@ -13,5 +13,5 @@ tokens once 37,500 are not archived. The state counts the dropped records and ke
 
 **Cost.** Archived records need `zgrep`. Records that 0.2.0 dropped are not counted.
 
-**Test.** `testing/processes/cases/suspects/administration-log-drops-records.py`, `each_record_is_archived_once_or_requests_wait`,
+**Test.** `testing/processes/cases/audit/administration-log-drops-records.py`, `each_record_is_archived_once_or_requests_wait`,
 and `time_of_a_restore_outlasts_its_administration_record`.

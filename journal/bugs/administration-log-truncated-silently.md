@@ -6,4 +6,4 @@
 
 **Fix.** `ctl` says on standard error when the list has reached `--limit`.
 
-**Test.** `testing/processes/cases/suspects/administration-log-truncated-silently.py`.
+**Test.** `testing/processes/cases/audit/administration-log-truncated-silently.py`.

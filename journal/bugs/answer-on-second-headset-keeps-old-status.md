@@ -8,4 +8,4 @@
 
 **Fix.** It refreshes them in both cases.
 
-**Tests.** `clients/answer-on-second-headset-keeps-old-status` in `testing/processes`, which failed before.
+**Tests.** `calls/answer-on-second-headset-keeps-old-status` in `testing/processes`, which failed before.

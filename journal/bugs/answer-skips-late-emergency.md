@@ -8,4 +8,4 @@
 
 **Fix.** The latest arrival wins. Only alerts that arrived within 1 s of it rank by age.
 
-**Tests.** `clients/answer-skips-late-emergency` in `testing/processes`, which failed before.
+**Tests.** `emergencies/answer-skips-late-emergency` in `testing/processes`, which failed before.

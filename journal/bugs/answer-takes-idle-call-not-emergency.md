@@ -8,4 +8,4 @@
 
 **Fix.** While the call is idle on this headset, `answer` tries an emergency first. A first attempt failed, because giving up the talk button restarted the idle timer.
 
-**Tests.** `clients/answer-takes-idle-call-not-emergency` in `testing/processes`, which failed before.
+**Tests.** `emergencies/answer-takes-idle-call-not-emergency` in `testing/processes`, which failed before.

@@ -8,4 +8,4 @@
 
 **Fix.** Emergencies that arrive together rank by the age of their sender's newest alert. Ranking all by age [was wrong](answer-skips-late-emergency.md).
 
-**Tests.** `clients/answer-takes-older-emergency` in `testing/processes`, which failed before.
+**Tests.** `emergencies/answer-takes-older-emergency` in `testing/processes`, which failed before.

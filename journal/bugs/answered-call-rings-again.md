@@ -8,4 +8,4 @@
 
 **Fix.** Only a call whose answer is committed stays open.
 
-**Tests.** `clients/answered-call-rings-again` in `testing/processes`, which failed before.
+**Tests.** `calls/answered-call-rings-again` in `testing/processes`, which failed before.

@@ -6,4 +6,4 @@
 - **Fix:** The partner reports `disk_damaged`, as after a query.
 - **Other attempts:** Rejected unbuilt: retrying a read error, with which one bad sector would block the copy of all older recordings.
 - **Cost and limits:** None.
-- **Test:** `evidence/backfill-hides-partner-damage` in `testing/processes`.
+- **Test:** `recorders/backfill-hides-partner-damage` in `testing/processes`.

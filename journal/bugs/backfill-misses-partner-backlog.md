@@ -8,4 +8,4 @@
 
 **Fix.** A partner answers only once it has that backlog.
 
-**Tests.** `evidence/backfill-misses-partner-backlog` in `testing/processes`.
+**Tests.** `recorders/backfill-misses-partner-backlog` in `testing/processes`.

@@ -8,4 +8,4 @@
 
 **Fix.** She is stored as a speaker only while she is present.
 
-**Tests.** `clients/battery-swap-alarms-for-other-channel-member` in `testing/processes`, which failed before.
+**Tests.** `alarms/battery-swap-alarms-for-other-channel-member` in `testing/processes`, which failed before.

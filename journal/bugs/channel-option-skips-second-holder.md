@@ -9,4 +9,4 @@ to the option's.
 
 **Cost.** As for the first holder, one with no speak right on that channel starts with none selected, and hears `no_talk_channel`.
 
-**Test.** `testing/processes/cases/clients/channel-option-skips-second-holder.py`.
+**Test.** `testing/processes/cases/pooled_devices/channel-option-skips-second-holder.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** It also covers credentials, enrolment tokens, and scheduled batches and rosters.
 
-**Test.** `testing/processes/cases/history/ctl-ignores-precondition.py`.
+**Test.** `testing/processes/cases/changes/ctl-ignores-precondition.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A partner that does not answer no longer holds back the others.
 
-**Tests.** `evidence/dead-partner-blocks-backfill` in `testing/processes`.
+**Tests.** `recorders/dead-partner-blocks-backfill` in `testing/processes`.

@@ -8,4 +8,4 @@
 
 **Fix.** Open; none was built. Clearing that state at a discovery's close would hide a headset that still runs. The earlier fix stays, because this errs towards "not in effect".
 
-**Tests.** The expected failure `history/discovery-leaves-headset-running`.
+**Tests.** The expected failure `changes/discovery-leaves-headset-running`.

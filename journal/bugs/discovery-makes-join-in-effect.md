@@ -8,4 +8,4 @@
 
 **Fix.** A discovery session is reported as unreachable.
 
-**Tests.** `history/discovery-makes-join-in-effect` in `testing/processes`, which failed before.
+**Tests.** `changes/discovery-makes-join-in-effect` in `testing/processes`, which failed before.

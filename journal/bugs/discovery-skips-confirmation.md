@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Tests.** `history/discovery-skips-confirmation` in `testing/processes`, which failed before.
+**Tests.** `changes/discovery-skips-confirmation` in `testing/processes`, which failed before.

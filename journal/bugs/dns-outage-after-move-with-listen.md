@@ -10,4 +10,4 @@
 
 **Cost and limits.** One small file. A node behind NAT, or one that moves before its first start on this version, still needs `node update`.
 
-**Tests.** `testing/processes/cases/operator/dns-outage-after-move-with-listen.py`; `only_a_node_that_bound_its_listed_address_reports_a_move`.
+**Tests.** `testing/processes/cases/nodes/dns-outage-after-move-with-listen.py`; `only_a_node_that_bound_its_listed_address_reports_a_move`.

@@ -13,4 +13,4 @@ one. A node with `listen` needs [a further check](dns-outage-after-move-with-lis
 
 **Cost.** A move takes a version. `cluster.json` needs `ctl node refresh`.
 
-**Test.** `testing/processes/cases/operator/dns-outage-after-move.py`.
+**Test.** `testing/processes/cases/nodes/dns-outage-after-move.py`.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** One optional field, which headsets of 0.2.0 do not send. Audio takes over 1.5 s to resume.
 
-**Tests.** `history/drained-relay-refuses-beside-unreachable-peer`.
+**Tests.** `emergencies/drained-relay-refuses-beside-unreachable-peer`.

@@ -12,4 +12,4 @@ begun the exit, because a signal to a pipeline also ends the reader.
 
 **Cost and limits.** `--output - | head` exits with an error.
 
-**Tests.** `clients/ended-earpiece-pipe-counts-as-planned` in `testing/processes`.
+**Tests.** `audio/ended-earpiece-pipe-counts-as-planned` in `testing/processes`.

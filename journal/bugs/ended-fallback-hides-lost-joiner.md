@@ -10,4 +10,4 @@
 
 **Cost and limits.** A queued report that takes longer gives a false alarm at a join. `relay-outage-alarms-later-joiner` passed 8 of 8 runs.
 
-**Tests.** `history/ended-fallback-hides-lost-joiner`.
+**Tests.** `alarms/ended-fallback-hides-lost-joiner`.

@@ -11,4 +11,4 @@ nodes.
 
 **Cost and limits.** One more field in a relay's health report.
 
-**Tests.** `a_headset_outage_ends_although_the_report_of_their_return_was_lost`, and `evidence/ended-headset-outage-stays-critical`.
+**Tests.** `a_headset_outage_ends_although_the_report_of_their_return_was_lost`, and `nodes/ended-headset-outage-stays-critical`.

@@ -7,4 +7,4 @@ in use.
 
 **Fix.** Both enrolment endpoints refuse such a replacement, and name `device revoke --confirm`.
 
-**Test.** `testing/processes/cases/history/enrolment-cuts-crew-unconfirmed.py`.
+**Test.** `testing/processes/cases/pooled_devices/enrolment-cuts-crew-unconfirmed.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** If the device had a holder during such a burst, the answer names the holder, under whom the receipt is.
 
-**Tests.** `evidence/explain-denies-burst-of-vacant-device` in `testing/processes`, which failed before.
+**Tests.** `timeline/explain-denies-burst-of-vacant-device` in `testing/processes`, which failed before.

@@ -8,4 +8,4 @@
 
 **Fix.** It says "during that burst", and that the receipt is under the holder's name.
 
-**Tests.** `evidence/explain-names-later-holder` in `testing/processes`, which failed before.
+**Tests.** `timeline/explain-names-later-holder` in `testing/processes`, which failed before.

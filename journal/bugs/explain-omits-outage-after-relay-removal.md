@@ -6,4 +6,4 @@
 
 **Fix.** Each topology applies for its own interval, as in a timeline.
 
-**Test.** `evidence/explain-omits-outage-after-relay-removal` in `testing/processes`.
+**Test.** `timeline/explain-omits-outage-after-relay-removal` in `testing/processes`.

@@ -5,4 +5,4 @@
 - **Cause:** An offline user was described only if they had a personal headset, and nothing stored a lock.
 - **Fix:** The present answer reads the device's session. Relays state the lock in their presence records, for a past time.
 - **Cost and limits:** One optional field. Records that pass a 0.2.0 relay or recorder have no lock.
-- **Test:** `evidence/explain-omits-unusable-pooled-device` in `testing/processes`.
+- **Test:** `timeline/explain-omits-unusable-pooled-device` in `testing/processes`.

@@ -8,4 +8,4 @@
 
 **Fix.** After a site did not answer, it repeats after 6 s, doubling up to 300 s. It also runs every 5 s while the user's alert is open and the primary is remote.
 
-**Tests.** `history/failed-site-discovery-misdirects-emergency` in `testing/processes`.
+**Tests.** `emergencies/failed-site-discovery-misdirects-emergency` in `testing/processes`.

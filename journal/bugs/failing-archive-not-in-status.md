@@ -6,4 +6,4 @@
 
 **Fix.** Heartbeats carry the failure. The node is `degraded`, with the problem `archive_failing`.
 
-**Test.** `testing/processes/cases/evidence/failing-archive-not-in-status.py`.
+**Test.** `testing/processes/cases/audit/failing-archive-not-in-status.py`.

@@ -12,4 +12,4 @@ of the two control nodes.
 
 **Cost and limits.** With fewer relays in reach the earlier clock wins, so schedules can be late, but not early.
 
-**Tests.** `relays_decide_a_tie_only_if_several_report_and_all_agree`, and `evidence/first-relays-decide-clock-tie`.
+**Tests.** `relays_decide_a_tie_only_if_several_report_and_all_agree`, and `schedules/first-relays-decide-clock-tie`.

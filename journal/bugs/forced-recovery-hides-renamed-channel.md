@@ -6,4 +6,4 @@
 
 **Fix.** They are followed across every replaced lineage.
 
-**Test.** `evidence/forced-recovery-hides-renamed-channel` in `testing/processes`.
+**Test.** `exports/forced-recovery-hides-renamed-channel` in `testing/processes`.

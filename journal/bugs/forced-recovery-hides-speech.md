@@ -5,4 +5,4 @@
 - **Cause:** The recovery's removal of the lost nodes is requested with the time of the previous change. That time was then read under the new lineage, which no stored burst has.
 - **Fix:** A recovery's own change counts from its commit. With no time of commit, as under 0.2.0, the first of a lineage is undated.
 - **Cost and limits:** Exports of that time warn that the audit log may lack changes.
-- **Test:** `evidence/forced-recovery-hides-speech` in `testing/processes`, also with `--lossy`.
+- **Test:** `exports/forced-recovery-hides-speech` in `testing/processes`, also with `--lossy`.

@@ -15,4 +15,4 @@ and one needs a refusal and the other a start. File times do not survive a copy,
 **Limits.** A relay takes such routes as unverified, so the first signed ones of a current node replace them. The first start of a later
 release writes the cluster id.
 
-**Test.** The expected failure `operator/foreign-legacy-directory-is-accepted`.
+**Test.** The expected failure `nodes/foreign-legacy-directory-is-accepted`.

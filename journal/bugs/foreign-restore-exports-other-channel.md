@@ -16,4 +16,4 @@ before the restore uses them, if they have its channel or both of its users.
 **Cost.** Each checkpoint repeats up to 32 MiB of replaced logs, and each such query decodes one. Backups omit them. An interval that spans
 the restore has a hole before it. Speech under the other cluster's routes is a hole once an own backup is restored. A restore that 0.2.0 applied has no mark.
 
-**Test.** `evidence/foreign-restore-exports-other-channel` in `testing/processes`.
+**Test.** `exports/foreign-restore-exports-other-channel` in `testing/processes`.

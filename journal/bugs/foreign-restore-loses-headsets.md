@@ -8,7 +8,7 @@ whose id that backup had, and gave the others their revoked ones.
 **Fix.** Such a restore stores the headsets that it removes, and that option revives exactly those.
 
 **First attempt.** It matched by lineage number and user id. An independent test repeated the foreign restore with the option, and Anna's
-headset became Carl's (`testing/processes/cases/evidence/repeated-restore-gives-headset-to-other-user.py`). The backup must now be this
+headset became Carl's (`testing/processes/cases/backups/repeated-restore-gives-headset-to-other-user.py`). The backup must now be this
 cluster's, and the user must have the same number or name.
 
 **Cost.** The state keeps a copy of the replaced routes until then.

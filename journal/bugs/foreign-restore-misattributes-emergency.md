@@ -5,4 +5,4 @@
 - **Cause:** The id was resolved in the restored routes.
 - **Fix:** A timeline finds the sender of an emergency from before such a restore by name. `explain` gives it no route after the restore.
 - **Cost and limits:** If the sender has another name in the restored routes, only `ctl alert list` shows it.
-- **Test:** `evidence/foreign-restore-misattributes-emergency` in `testing/processes`.
+- **Test:** `timeline/foreign-restore-misattributes-emergency` in `testing/processes`.

@@ -5,4 +5,4 @@
 - **Cause:** The backup's audit log has its own cluster's site ids.
 - **Fix:** The sites of versions before such a restore are matched by name.
 - **Cost and limits:** If that name no longer exists, only an account with no site limit gets the timeline.
-- **Test:** `evidence/foreign-restore-swaps-timeline-sites` in `testing/processes`.
+- **Test:** `timeline/foreign-restore-swaps-timeline-sites` in `testing/processes`.

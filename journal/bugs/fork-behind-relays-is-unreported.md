@@ -11,4 +11,4 @@ A later mute waited 23 s, was acknowledged, and did not apply. The status had on
 
 **Cost and limits.** The other history's changes stay lost, and are reported as `data_lost`.
 
-**Tests.** `relays_that_are_ahead_in_a_fork_get_a_new_lineage_at_once`, and `history/fork-behind-relays-is-unreported`.
+**Tests.** `relays_that_are_ahead_in_a_fork_get_a_new_lineage_at_once`, and `recovery/fork-behind-relays-is-unreported`.

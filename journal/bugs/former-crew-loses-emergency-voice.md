@@ -14,4 +14,4 @@ Without that last part, the test failed now and then: a relay had restarted befo
 **Cost and limits.** One more trunk message and stored field, which 0.2.0 ignores, and a write when such a user is added. If every relay that knew the member loses its disk
 or runs 0.2.0, only his own relays learn of him again.
 
-**Tests.** `history/former-crew-loses-emergency-voice` and `a_restart_keeps_the_recipients`.
+**Tests.** `emergencies/former-crew-loses-emergency-voice` and `a_restart_keeps_the_recipients`.

@@ -8,4 +8,4 @@
 
 **Fix.** One relay no longer vouches for the others.
 
-**Tests.** `evidence/idle-relay-ends-backfill-early` in `testing/processes`.
+**Tests.** `recorders/idle-relay-ends-backfill-early` in `testing/processes`.

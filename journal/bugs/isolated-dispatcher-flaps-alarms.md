@@ -10,4 +10,4 @@
 
 **Cost and limits.** One optional field. A relay of 0.2.0 still counts such a session as present.
 
-**Tests.** `history/isolated-dispatcher-flaps-alarms` in `testing/processes`.
+**Tests.** `alarms/isolated-dispatcher-flaps-alarms` in `testing/processes`.

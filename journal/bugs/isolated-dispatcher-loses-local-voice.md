@@ -10,4 +10,4 @@
 
 **Cost and limits.** After a move to a nearer site, its newer view comes one round trip later. A relay of 0.2.0 still sends it at once.
 
-**Tests.** `history/isolated-dispatcher-loses-local-voice` in `testing/processes`.
+**Tests.** `failover/isolated-dispatcher-loses-local-voice` in `testing/processes`.

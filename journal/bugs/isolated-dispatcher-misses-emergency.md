@@ -12,6 +12,6 @@ acknowledgement of an earlier emergency did not reach its sender.
 **Cost and limits.** One handshake with each other site every 5 s, for each such dispatcher. No voice passes. Two relays that reach only each other
 report no isolation; the [sender's offer](logged-emergency-stays-at-site.md) then brings the siren after 12 s, and takes the acknowledgement back.
 
-**Tests.** `history/isolated-dispatcher-misses-emergency` in `testing/processes`.
+**Tests.** `emergencies/isolated-dispatcher-misses-emergency` in `testing/processes`.
 `a_dispatcher_at_a_cut_off_site_returns_to_its_restarted_relay_as_soon_as_others` in `crates/headset/tests/engine/emergency_voice.rs` guards against
 a handshake backoff.

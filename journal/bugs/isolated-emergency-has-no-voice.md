@@ -13,4 +13,4 @@ when the sender becomes unreachable. This also covers a sender who has lost cove
 **Limits.** No speech passes. A headset has one primary, and moving it to the other site would cut the sender off from her crew, who are nearest; that was not built.
 The sender is not told that the dispatchers cannot hear her. A dispatcher on a 0.2.0 headset gets no cue.
 
-**Tests.** `a_dispatcher_is_told_when_the_answer_to_an_emergency_cannot_reach_its_sender`, and `history/isolated-emergency-has-no-voice`.
+**Tests.** `a_dispatcher_is_told_when_the_answer_to_an_emergency_cannot_reach_its_sender`, and `emergencies/isolated-emergency-has-no-voice`.

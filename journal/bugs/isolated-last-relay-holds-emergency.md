@@ -10,4 +10,4 @@
 
 **Cost and limits.** The alert's voice still reaches only the isolated relay's headsets.
 
-**Tests.** `history/isolated-last-relay-holds-emergency` in `testing/processes`.
+**Tests.** `emergencies/isolated-last-relay-holds-emergency` in `testing/processes`.

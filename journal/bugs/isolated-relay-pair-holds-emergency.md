@@ -10,4 +10,4 @@
 
 **Cost and limits.** With no control majority, a sender makes a handshake with each other site every 5 s until the acknowledgement.
 
-**Tests.** `history/isolated-relay-pair-holds-emergency` in `testing/processes`.
+**Tests.** `emergencies/isolated-relay-pair-holds-emergency` in `testing/processes`.

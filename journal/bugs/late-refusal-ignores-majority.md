@@ -16,4 +16,4 @@ refusal came 50 ms before that, and the retry delay used up the rest.
 **Cost.** With no majority, a refusal takes about 1.7 s, where it could take 1.45 s.
 
 **Test.** `tries_the_majority_after_a_late_refusal` and `does_not_wait_for_a_second_node_of_a_minority` in
-`crates/api/tests/outcomes.rs`; `suspects/running-control-node-replacement-fails` in `testing/processes`.
+`crates/api/tests/outcomes.rs`; `nodes/running-control-node-replacement-fails` in `testing/processes`.

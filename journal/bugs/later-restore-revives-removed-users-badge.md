@@ -10,4 +10,4 @@
 
 **Cost and limits.** A user whom only the newer backup has needs that option for the badge.
 
-**Tests.** `evidence/later-restore-revives-removed-users-badge`.
+**Tests.** `backups/later-restore-revives-removed-users-badge`.

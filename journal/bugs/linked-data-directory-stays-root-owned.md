@@ -6,4 +6,4 @@
 
 **Fix.** The configured paths are resolved first, also for `node enrol`. Links inside them are still not followed.
 
-**Test.** `testing/processes/cases/evidence/linked-data-directory-stays-root-owned.py`.
+**Test.** `testing/processes/cases/recovery/linked-data-directory-stays-root-owned.py`.

@@ -11,7 +11,7 @@ been online shortly before the move.
 partition alarm if its view has a talker who joined after the relay's revision, and whom the report lacks. It ends when that member's statement arrives, or the relay catches up.
 
 **No fix for the silence.** At the listener's version he is not in the new channel, and the talker has no right in the old one, so promise 2 forbids playing her on either.
-His newer view needs all of his channels, which no remaining node or headset has. `history/listener-missed-revision` stays an expected failure.
+His newer view needs all of his channels, which no remaining node or headset has. `recovery/listener-missed-revision` stays an expected failure.
 
 **Cost and limits.** In that state, a later joiner who is switched off raises the alarm too. A listen-only joiner raises none, because a view names only talkers. On an ordinary
 channel, the talker gets only the no-listeners cue, if no one else hears her. The listener cannot know of the move, and sees the talker leave.

@@ -11,4 +11,4 @@
 **Cost and limits.** That dispatcher's siren is 12 s late. The sender of any such alert makes a handshake with each other site, at intervals that grow
 to 60 s.
 
-**Tests.** `history/logged-emergency-stays-at-site` in `testing/processes`.
+**Tests.** `emergencies/logged-emergency-stays-at-site` in `testing/processes`.

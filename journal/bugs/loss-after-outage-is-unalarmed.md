@@ -10,4 +10,4 @@
 
 **Cost and limits.** A loss is still missed if a fallback ends within those 3 s, or during the outage.
 
-**Tests.** `history/loss-after-outage-is-unalarmed`, an expected failure before.
+**Tests.** `alarms/loss-after-outage-is-unalarmed`, an expected failure before.

@@ -20,5 +20,5 @@ leader takes a request before any holder reports to it. Until then the running n
 such change, in which they must serve. A relay that reports later [ends the fork](relay-keeps-fork.md).
 
 **Tests.** `a_distributed_change_survives_the_resumption_of_nodes_from_memory_snapshots` and the four tests after it in
-`crates/control/src/tests/rollback.rs`; `history/memory-snapshot-loses-change`. They restore the runtime record with the disk; no
+`crates/control/src/tests/rollback.rs`; `recovery/memory-snapshot-loses-change`. They restore the runtime record with the disk; no
 virtual machine was resumed. The open case is the expected failure `a_change_survives_the_resumption_of_one_node_from_a_memory_snapshot`.

@@ -5,4 +5,4 @@
 - **Cause:** Headsets count only while the channel has receipts, but a burst's length includes its earlier frames.
 - **Fix:** If the talker's own receipt and the relays both omit frames, a count is stated as "at least".
 - **Cost and limits:** The count reads as exact until the talker's receipt has arrived.
-- **Test:** `evidence/mid-burst-recording-understates-receipt` in `testing/processes`.
+- **Test:** `timeline/mid-burst-recording-understates-receipt` in `testing/processes`.

@@ -10,5 +10,5 @@
 
 **Cost and limits.** The microphone is still not opened: set `--input` to change modes. An explicit `--input none` gives no alarm.
 
-**Tests.** `clients/mode-switch-has-no-microphone` in `testing/processes`, and
+**Tests.** `audio/mode-switch-has-no-microphone` in `testing/processes`, and
 `a_listen_only_headset_needs_a_microphone_only_in_another_mode` in `crates/ffi/src/tests.rs`.

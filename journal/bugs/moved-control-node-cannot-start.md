@@ -6,4 +6,4 @@
 
 **Fix.** If the host lacks the listed address, the API follows `listen`.
 
-**Test.** `testing/processes/cases/operator/moved-control-node-cannot-start.py`.
+**Test.** `testing/processes/cases/nodes/moved-control-node-cannot-start.py`.

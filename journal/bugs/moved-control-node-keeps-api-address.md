@@ -9,4 +9,4 @@
 
 **Limit.** If the host still has the old IP address, `listen` need not mean a move, so the API follows at the next restart.
 
-**Test.** `testing/processes/cases/evidence/moved-control-node-keeps-api-address.py`.
+**Test.** `testing/processes/cases/nodes/moved-control-node-keeps-api-address.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** `listen` affects only the bound address.
 
-**Test.** `testing/processes/cases/evidence/nat-control-certificate-omits-address.py`.
+**Test.** `testing/processes/cases/certificates/nat-control-certificate-omits-address.py`.

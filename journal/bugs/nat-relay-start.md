@@ -11,4 +11,4 @@ Skipping the lookup was rejected: a moved host with several addresses would repl
 
 **Cost.** The packaged unit allows `AF_NETLINK`, to list the interfaces.
 
-**Test.** `testing/processes/cases/reports/nat-relay-start.py`.
+**Test.** `testing/processes/cases/nodes/nat-relay-start.py`.

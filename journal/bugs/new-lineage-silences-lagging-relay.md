@@ -9,7 +9,7 @@ sounds the partition alarm.
 
 **Still open.** No speech passes until the site reconnects. A restore may give an id to another user or channel, so the headset
 cannot judge the old lineage's frames, and returning to its view would undo a mute that is in effect.
-`history/new-lineage-silences-lagging-relay.py` expects the speech.
+`backups/new-lineage-silences-lagging-relay.py` expects the speech.
 
 **Test.** `a_headset_of_a_newer_lineage_than_its_cut_off_relay_sounds_an_alarm` in `crates/headset/tests/engine/stored_view.rs`.
 

@@ -7,4 +7,4 @@ it selected the first.
 
 **Fix.** It advances from the stored selection.
 
-**Test.** `testing/processes/cases/clients/next-channel-ignores-selection-in-emergency.py`.
+**Test.** `testing/processes/cases/emergencies/next-channel-ignores-selection-in-emergency.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** `--wait` exits with 5 while another relay is down.
 
-**Test.** `testing/processes/cases/history/node-removal-in-effect-early.py`.
+**Test.** `testing/processes/cases/nodes/node-removal-in-effect-early.py`.

@@ -7,4 +7,4 @@ relay still trusted the old node.
 
 **Fix.** It prints the token, and then waits as other changes do.
 
-**Test.** `testing/processes/cases/evidence/node-replace-ignores-wait.py`.
+**Test.** `testing/processes/cases/nodes/node-replace-ignores-wait.py`.

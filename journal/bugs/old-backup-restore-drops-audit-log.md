@@ -7,4 +7,4 @@ forced recovery since. Recordings were hidden, and a revoked headset could retur
 
 **Fix.** It accepts each replaced lineage, unless another cluster's backup was restored since.
 
-**Test.** `evidence/old-backup-restore-drops-audit-log` in `testing/processes`.
+**Test.** `backups/old-backup-restore-drops-audit-log` in `testing/processes`.

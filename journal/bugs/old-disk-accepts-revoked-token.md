@@ -10,4 +10,4 @@ A rebooted relay becomes current only through a current node, so this also cover
 
 **Still open.** Old disks on a majority of control nodes, with the others down, and on every running relay look like [a power cut](power-cut-with-dead-relay-hides-emergency.md).
 
-**Test.** `testing/processes/cases/history/old-disk-accepts-revoked-token.py`.
+**Test.** `testing/processes/cases/access/old-disk-accepts-revoked-token.py`.

@@ -15,4 +15,4 @@ emergencies.
 
 A rebooted minority was [fixed later](power-cut-with-dead-site-hides-emergency.md).
 
-**Test.** `testing/processes/cases/history/power-cut-with-dead-relay-hides-emergency.py`, and `suspects/power-cut-with-dead-site-hides-emergency.py`.
+**Test.** `testing/processes/cases/emergencies/power-cut-with-dead-relay-hides-emergency.py`, and `emergencies/power-cut-with-dead-site-hides-emergency.py`.

@@ -12,4 +12,4 @@ agreeing disks, as two voters and a relay do.
 **Cost and limits.** A revoked token works at a site whose control node and both relays are on old disks, until that node hears a newer one.
 One control node with one relay still refuses: both get exactly the same input as [one old host](old-disk-accepts-revoked-token.md) (`--lone`).
 
-**Tests.** `testing/processes/cases/suspects/power-cut-with-dead-site-hides-emergency.py`, with `--minority` and `--site`.
+**Tests.** `testing/processes/cases/emergencies/power-cut-with-dead-site-hides-emergency.py`, with `--minority` and `--site`.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** None: such a device sends no audio.
 
-**Tests.** `devices/queued-mode-passes-to-holder` in `testing/processes`.
+**Tests.** `pooled_devices/queued-mode-passes-to-holder` in `testing/processes`.

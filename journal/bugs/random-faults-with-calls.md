@@ -4,7 +4,7 @@
   pooled devices or renames, and neither restores a backup during a fault.
 - **Options:** the simulator's checkers model only channels, and each would need the new routes. A case on real processes needs one small model,
   and shares no code with the product. Its seed repeats the operations and faults, but not their exact timing.
-- **Test:** `testing/processes/cases/clients/random-faults.py`. Six headsets talk through about 22 operations, each with one or two kills,
+- **Test:** `testing/processes/cases/changes/random-faults.py`. Six headsets talk through about 22 operations, each with one or two kills,
   pauses or cuts. CI runs four seeds, of 90 to 105 s each.
 - **Result:** no violation in 22 seeds, over 700 operations, at load averages up to 115 on 32 cores.
 

@@ -5,4 +5,4 @@
 - **Cause:** A rebuild returns the id counters to the backup's, and names were also looked up in later routes.
 - **Fix:** Where relays' records show lost changes, a name comes only from the routes of its time. `explain` gives no user a record from before their addition.
 - **Cost and limits:** A lost user is shown by id, such as "user 4".
-- **Test:** `evidence/rebuild-attributes-speech-to-other-user` in `testing/processes`.
+- **Test:** `timeline/rebuild-attributes-speech-to-other-user` in `testing/processes`.

@@ -12,5 +12,5 @@ s. Headsets get the prompt that 0.2.0 knows, at the same ten a second. Relays an
 
 **Limit.** Relays of 0.2.0 ignore the request.
 
-**Test.** `testing/processes/cases/operator/rebuild-excludes-running-headset.py`, and
-`testing/processes/cases/evidence/rebuild-blocks-rotation.py`.
+**Test.** `testing/processes/cases/certificates/rebuild-excludes-running-headset.py`, and
+`testing/processes/cases/certificates/rebuild-blocks-rotation.py`.

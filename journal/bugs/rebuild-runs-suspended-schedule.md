@@ -14,4 +14,4 @@ differently.
 
 **Limit.** It needs rules version 3, so a backup of 0.2.0 does not get it.
 
-**Test.** `testing/processes/cases/evidence/rebuild-runs-suspended-schedule.py`.
+**Test.** `testing/processes/cases/schedules/rebuild-runs-suspended-schedule.py`.

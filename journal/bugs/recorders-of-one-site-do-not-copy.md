@@ -8,4 +8,4 @@
 
 **Fix.** Partners need not record the same set of sites.
 
-**Tests.** `evidence/recorders-of-one-site-do-not-copy` in `testing/processes`.
+**Tests.** `recorders/recorders-of-one-site-do-not-copy` in `testing/processes`.

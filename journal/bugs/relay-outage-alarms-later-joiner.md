@@ -12,4 +12,4 @@ the user has closed a session during its sender's outage.
 
 **Cost and limits.** A headset that is lost just as a relay of its site fails does not alarm at a join.
 
-**Tests.** `history/relay-outage-alarms-later-joiner` in `testing/processes`.
+**Tests.** `alarms/relay-outage-alarms-later-joiner` in `testing/processes`.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** That alert has no emergency voice, because a voice channel belongs to a user who exists. A further press, once the device has its new view, has one. Raising the alert again under the device's id was not tried.
 
-**Tests.** `clients/removed-holder-emergency-has-no-name` in `testing/processes`, which failed before. With `--voice`, it is the expected failure for the remainder.
+**Tests.** `emergencies/removed-holder-emergency-has-no-name` in `testing/processes`, which failed before. With `--voice`, it is the expected failure for the remainder.

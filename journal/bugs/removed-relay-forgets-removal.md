@@ -9,4 +9,4 @@ restart with no control node.
 
 **Wrong guess.** The first script removed a running relay, and passed without the fix.
 
-**Test.** `testing/processes/cases/history/removed-relay-forgets-removal.py`.
+**Test.** `testing/processes/cases/nodes/removed-relay-forgets-removal.py`.

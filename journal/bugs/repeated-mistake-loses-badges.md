@@ -9,4 +9,4 @@
 **Fix.** Each record of displaced credentials has a stored flag, which the restore of a backup that is no ancestor sets. Only then does the last restore count as a repair.
 The flag is a new field that only a cluster with a foreign restore writes.
 
-**Tests.** `evidence/repeated-mistake-loses-badges`, an expected failure before.
+**Tests.** `backups/repeated-mistake-loses-badges`, an expected failure before.

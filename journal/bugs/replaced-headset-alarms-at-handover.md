@@ -8,4 +8,4 @@
 
 **Fix.** The first record of a user's new headset drops the silent entries that this headset does not supervise. Dropping them at any return of the user [hid real losses](second-headset-hides-lost-headset.md).
 
-**Tests.** `clients/replaced-headset-alarms-at-handover` in `testing/processes`, which failed before, also with `--case driver`.
+**Tests.** `alarms/replaced-headset-alarms-at-handover` in `testing/processes`, which failed before, also with `--case driver`.

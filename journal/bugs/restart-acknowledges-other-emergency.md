@@ -10,4 +10,4 @@
 
 **Cost and limits.** The restart still returns the talk button to her channel, with `call_ended`.
 
-**Tests.** `clients/restart-acknowledges-other-emergency` in `testing/processes`.
+**Tests.** `emergencies/restart-acknowledges-other-emergency` in `testing/processes`.

@@ -8,4 +8,4 @@
 
 **Fix.** Those lineages are not resolved with it.
 
-**Tests.** `evidence/restore-after-foreign-restore-exports-other-channel` in `testing/processes`.
+**Tests.** `exports/restore-after-foreign-restore-exports-other-channel` in `testing/processes`.

@@ -6,4 +6,4 @@
 
 **Fix.** At each restore, every user and channel gets the name that it had at the backup's revision.
 
-**Test.** `evidence/restore-breaks-name-history` in `testing/processes`.
+**Test.** `backups/restore-breaks-name-history` in `testing/processes`.

@@ -4,4 +4,4 @@
 - **Symptom:** After a backup, a removal, its undo, a rename and a restore, the speech before the restore was "not recorded" under the present name.
 - **Cause:** Only undos after the interval's start linked ids, but the restore returned to an earlier id.
 - **Fix:** They are read from the backup of each later restore on.
-- **Test:** `evidence/restore-breaks-undone-channel-history` in `testing/processes`.
+- **Test:** `timeline/restore-breaks-undone-channel-history` in `testing/processes`.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** After an earlier foreign restore, an id of another lineage can be another person's, so number or name still decide.
 
-**Tests.** `own_backup_revives_exactly_the_headsets_that_a_foreign_restore_removed`, and `evidence/restore-skips-renamed-users-headset`.
+**Tests.** `own_backup_revives_exactly_the_headsets_that_a_foreign_restore_removed`, and `backups/restore-skips-renamed-users-headset`.

@@ -8,4 +8,4 @@
 
 **Fix.** Open; none was built. The earlier fix stays, because its bug needed only one lost headset and a handover.
 
-**Tests.** The expected failure `clients/returned-speaker-without-records-has-no-alarm`.
+**Tests.** The expected failure `alarms/returned-speaker-without-records-has-no-alarm`.

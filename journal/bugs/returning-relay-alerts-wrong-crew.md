@@ -10,4 +10,4 @@
 
 **Limits.** The returning relay's own headsets needed [a further fix](returning-standby-alerts-former-crew.md).
 
-**Tests.** `history/returning-relay-alerts-wrong-crew`.
+**Tests.** `emergencies/returning-relay-alerts-wrong-crew`.

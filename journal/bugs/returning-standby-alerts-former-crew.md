@@ -11,4 +11,4 @@
 **Cost and limits.** On a relay that lags, the crew's siren and voice wait for its catch-up, at most 0.75 s. The sender and the dispatchers never wait. A relay that knows of
 no newer revision, or cannot get it in that time, still alerts the crew of its own routes, since an emergency must not be lost.
 
-**Tests.** `history/returning-standby-alerts-former-crew`. The remainder is the expected failure `history/isolated-relay-alerts-former-crew`.
+**Tests.** `emergencies/returning-standby-alerts-former-crew`. The remainder is the expected failure `emergencies/isolated-relay-alerts-former-crew`.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** The earlier bug is open again.
 
-**Tests.** `evidence/reused-channel-name-exports-other-channel`.
+**Tests.** `exports/reused-channel-name-exports-other-channel`.

@@ -14,5 +14,5 @@ revocation, nothing can tell it.
 
 **Cost.** An account whose password has changed cannot sign in there.
 
-**Test.** `testing/processes/cases/suspects/revoked-token-acknowledges-emergency.py`,
+**Test.** `testing/processes/cases/access/revoked-token-acknowledges-emergency.py`,
 `isolated_node_learns_a_revocation_from_a_relay`, and `preview_of_a_sign_out_ends_only_that_session`.

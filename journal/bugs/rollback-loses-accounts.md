@@ -20,6 +20,6 @@ other trace there, so its loss cannot be reported (`rollback_reports_a_lost_toke
 
 **Cost.** Each relay writes its disk after an administration record, at most once in 50 ms for each control node.
 
-**Test.** `testing/processes/cases/suspects/rollback-loss-is-unreported.py`, and
-`rollback_reports_a_lost_token_once_and_a_reboot_reports_nothing`. `testing/processes/cases/suspects/rollback-loses-accounts.py`
+**Test.** `testing/processes/cases/recovery/rollback-loss-is-unreported.py`, and
+`rollback_reports_a_lost_token_once_and_a_reboot_reports_nothing`. `testing/processes/cases/recovery/rollback-loses-accounts.py`
 stays an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** A retry still omits the held-back moves that the roster cancelled, which their schedule lists, and the rows that a concurrent change superseded in a request without `base_version`. The API's description says so.
 
-**Tests.** `clients/roster-retry-hides-skipped-rows` in `testing/processes`, which failed before.
+**Tests.** `changes/roster-retry-hides-skipped-rows` in `testing/processes`, which failed before.

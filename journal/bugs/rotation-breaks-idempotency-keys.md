@@ -13,4 +13,4 @@ would hold them.
 
 **Cost.** A real conflict with a password is hashed once for each secret.
 
-**Test.** `testing/processes/cases/evidence/rotation-breaks-idempotency-keys.py`.
+**Test.** `testing/processes/cases/certificates/rotation-breaks-idempotency-keys.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Open; none was built. Dropping the older records at a foreign restore that follows another kind would lose the only own record if the same foreign backup is restored twice.
 
-**Tests.** The expected failure `evidence/second-mistake-revives-replaced-badge`.
+**Tests.** The expected failure `backups/second-mistake-revives-replaced-badge`.

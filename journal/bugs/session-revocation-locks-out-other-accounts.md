@@ -9,4 +9,4 @@ no emergencies there.
 
 **Limit.** Before rules version 3, or after 16,384 unseen versions, everyone must still sign in again on that node.
 
-**Test.** `testing/processes/cases/suspects/session-revocation-locks-out-other-accounts.py`.
+**Test.** `testing/processes/cases/access/session-revocation-locks-out-other-accounts.py`.

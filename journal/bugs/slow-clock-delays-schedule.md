@@ -15,5 +15,5 @@ one of the two clocks.
 the deletion of recordings. Without such relays the earlier clock still wins: one slow and one fast clock give the same samples.
 No rule on those samples is right in both cases. Refusing to decide would be late too, and the later clock would run a shift change early.
 
-**Tests.** `relays_decide_a_tie_only_if_several_report_and_all_agree`, and `evidence/slow-clock-delays-schedule`. The open
+**Tests.** `relays_decide_a_tie_only_if_several_report_and_all_agree`, and `schedules/slow-clock-delays-schedule`. The open
 case is the expected failure `one_slow_clock_of_two_has_no_effect_without_relays`.

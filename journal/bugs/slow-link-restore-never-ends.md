@@ -13,4 +13,4 @@ and the ping may take the whole timeout.
 **Regression.** At first, any response that had begun counted as alive, so a download from a node that lost power never moved on. An independent test of
 this fix found that (`download-does-not-fail-over`). Bytes must now keep arriving.
 
-**Test.** `reports/slow-link-restore-never-ends` in `testing/processes`.
+**Test.** `backups/slow-link-restore-never-ends` in `testing/processes`.

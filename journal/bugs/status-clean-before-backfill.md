@@ -5,4 +5,4 @@
 - **Cause:** A backfill was reported only from its first page, or after 15 s.
 - **Fix:** A new `data_dir` with a partner and a sending relay is reported from the recorder's start.
 - **Cost and limits:** A new cluster's recorders show `node_recovering` for their first seconds.
-- **Test:** `evidence/status-clean-before-backfill` in `testing/processes`.
+- **Test:** `recorders/status-clean-before-backfill` in `testing/processes`.

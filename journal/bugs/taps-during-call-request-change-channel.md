@@ -8,4 +8,4 @@
 
 **Fix.** A pending call counts as a talk channel.
 
-**Tests.** `clients/taps-during-call-request-change-channel` in `testing/processes`, which failed before.
+**Tests.** `calls/taps-during-call-request-change-channel` in `testing/processes`, which failed before.

@@ -8,4 +8,4 @@
 
 **Fix.** It asks each partner.
 
-**Tests.** `evidence/third-recorder-defeats-backfill` in `testing/processes`.
+**Tests.** `recorders/third-recorder-defeats-backfill` in `testing/processes`.

@@ -5,4 +5,4 @@
 - **Cause:** Operations were matched by name, but that one is stored as `Bo (4711)`. A restore has no audit record.
 - **Fix:** A member's reference matches too. A restore is described by its administration record.
 - **Cost and limits:** None.
-- **Test:** `evidence/timeline-omits-route-change` in `testing/processes`, also with `--restore`.
+- **Test:** `timeline/timeline-omits-route-change` in `testing/processes`, also with `--restore`.

@@ -12,4 +12,4 @@ Rejected: a replicated table of past names and patches. It would grow without bo
 
 **Cost and limits.** A control disk grows by two compressed copies of each audit record, and a snapshot for each 32 MiB. The copies are local. A node that lacks one answers as before, with the warning that the log may lack changes. So does every node for changes that 0.2.0 had already dropped, or that precede the restore of another cluster's backup. Refusing those exports would hide the recordings of every channel that never changed.
 
-**Tests.** `evidence/trimmed-audit-log-hides-recordings` in `testing/processes`, which failed before, and `the_route_archive_has_the_routes_that_the_log_has_dropped`. The remainder is the expected failure `a_node_without_the_route_archive_takes_no_other_channel`.
+**Tests.** `exports/trimmed-audit-log-hides-recordings` in `testing/processes`, which failed before, and `the_route_archive_has_the_routes_that_the_log_has_dropped`. The remainder is the expected failure `a_node_without_the_route_archive_takes_no_other_channel`.

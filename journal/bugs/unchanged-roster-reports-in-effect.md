@@ -14,5 +14,5 @@ as `lagging_version`. It also checks
 **Cost.** Each check may replay the audit log, so it covers the eight newest of the listed users' last changes, and `--wait`
 follows one.
 
-**Test.** `testing/processes/cases/clients/unchanged-roster-reports-in-effect.py`, and
+**Test.** `testing/processes/cases/changes/unchanged-roster-reports-in-effect.py`, and
 `test_a_roster_that_changes_nothing_checks_its_expected_version` in `crates/console/tests/test_roster_history.py`.

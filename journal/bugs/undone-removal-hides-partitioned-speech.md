@@ -6,4 +6,4 @@
 
 **Fix.** Where a relay's routes lack the id, the channel of the same name is used.
 
-**Test.** `evidence/undone-removal-hides-partitioned-speech` in `testing/processes`.
+**Test.** `exports/undone-removal-hides-partitioned-speech` in `testing/processes`.

@@ -8,4 +8,4 @@
 
 **Fix.** It does not wait for such a relay.
 
-**Tests.** `evidence/unenrolled-relay-blocks-backfill` in `testing/processes`.
+**Tests.** `recorders/unenrolled-relay-blocks-backfill` in `testing/processes`.

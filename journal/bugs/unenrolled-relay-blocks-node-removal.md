@@ -6,4 +6,4 @@
 
 **Fix.** It omits those that have never enrolled, for every change.
 
-**Test.** `testing/processes/cases/evidence/unenrolled-relay-blocks-node-removal.py`.
+**Test.** `testing/processes/cases/nodes/unenrolled-relay-blocks-node-removal.py`.

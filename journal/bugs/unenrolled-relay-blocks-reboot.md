@@ -16,5 +16,5 @@ shutdown, or a relay's report that A was already dead, proves nothing about the 
 **Still open.** A relay that is added or enrolled after the old disks' time, while no other relay hears of it, is unknown to every
 running node. If it is down too, its versions are given again.
 
-**Test.** `testing/processes/cases/evidence/unenrolled-relay-blocks-reboot.py`, and
+**Test.** `testing/processes/cases/recovery/unenrolled-relay-blocks-reboot.py`, and
 `reboot_waits_for_an_added_relay_only_once_it_may_have_enrolled`.

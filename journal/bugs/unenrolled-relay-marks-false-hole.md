@@ -5,4 +5,4 @@
 - **Cause:** That relay's absent records counted as missing.
 - **Fix:** A relay that has never had a certificate is left out.
 - **Cost and limits:** See `enrolment-adds-false-hole.md`.
-- **Test:** `evidence/unenrolled-relay-marks-false-hole` in `testing/processes`.
+- **Test:** `timeline/unenrolled-relay-marks-false-hole` in `testing/processes`.

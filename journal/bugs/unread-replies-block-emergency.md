@@ -8,4 +8,4 @@
 
 **Fix.** A write times out after 2 s, which ends that connection's replies. Its commands continue.
 
-**Tests.** `clients/unread-replies-block-emergency` in `testing/processes`, which failed before.
+**Tests.** `emergencies/unread-replies-block-emergency` in `testing/processes`, which failed before.

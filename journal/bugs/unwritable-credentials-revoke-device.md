@@ -8,4 +8,4 @@
 
 **Fix.** `ctl` first creates a temporary file there. If the write still fails, it exits with 4 and prints the key that fetches the same credentials.
 
-**Tests.** `evidence/unwritable-credentials-revoke-device` in `testing/processes`, which failed before.
+**Tests.** `pooled_devices/unwritable-credentials-revoke-device` in `testing/processes`, which failed before.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** The cluster's status does not show that failure. The node tries again each second.
 
-**Tests.** `evidence/unwritable-route-archive-blocks-schedules` in `testing/processes`, which failed before.
+**Tests.** `schedules/unwritable-route-archive-blocks-schedules` in `testing/processes`, which failed before.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** In a fallback to a site within 10 ms, that site's dispatchers get the siren too. It needs upgraded relays.
 
-**Tests.** `history/visitor-emergency-during-home-outage` in `testing/processes`.
+**Tests.** `emergencies/visitor-emergency-during-home-outage` in `testing/processes`.

@@ -1,24 +1,20 @@
-"""Runs each script `cases/AREA/NAME.py` on real processes, in its own network namespace.
-
-A script exits with 0 if the product behaves as promised, with 1 and a line `BUG: ...` if it does
-not, and with 2 if its set-up failed. With `--control`, it omits the trigger. It needs root.
-"""
+"""Runs each `cases/FEATURE/NAME.py` through run_case.py. Cases mostly wait, so several run at
+once."""
 
 import os
 import subprocess
 import sys
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 DIRECTORY = Path(__file__).resolve().parent
-BUILD_DIRECTORY = DIRECTORY.parents[1] / "target/debug"
 TIMEOUT_S = 600
 SETTINGS = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())
-KNOWN_ISSUES, VARIANTS = SETTINGS["cases"], SETTINGS["variants"]
-CASE_NAMES = [f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("cases/*/*-*.py")]
-CASE_NAMES += [f"clients/random-faults --seed {seed}" for seed in (2, 3, 4)]
+KNOWN_ISSUES, VARIANTS, SLOW_SCRIPTS = SETTINGS["cases"], SETTINGS["variants"], SETTINGS["slow"]
+SCRIPTS = [f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("cases/*/*.py")]
 
 
 class PromiseError(AssertionError):
@@ -31,22 +27,33 @@ def build_parameter(name):
     return pytest.param(name, marks=mark)
 
 
+def get_start_order(name):
+    script = name.split()[0]
+    return SLOW_SCRIPTS.index(script) if script in SLOW_SCRIPTS else len(SLOW_SCRIPTS)
+
+
+def run_case(name):
+    command = ["timeout", "--kill-after=5", str(TIMEOUT_S), sys.executable]
+    command += [DIRECTORY / "run_case.py", *name.split()]
+    return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+@pytest.fixture(scope="module")
+def results(request):
+    """Starts the selected cases, slowest first, and yields the future of each by its name."""
+    items = [item for item in request.session.items if item.originalname == "test_case"]
+    names = sorted((item.callspec.params["name"] for item in items), key=get_start_order)
+    executor = ThreadPoolExecutor(request.config.getoption("jobs"))
+    yield {name: executor.submit(run_case, name) for name in names}
+    executor.shutdown(cancel_futures=True)
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="the cases need root for mounts and firewall rules")
 @pytest.mark.parametrize(
-    "name", [build_parameter(name) for name in sorted({*CASE_NAMES, *KNOWN_ISSUES, *VARIANTS})]
+    "name", [build_parameter(name) for name in sorted({*SCRIPTS, *KNOWN_ISSUES, *VARIANTS})]
 )
-def test_case(name):
-    script_name, *options = name.split()
-    environment = {
-        "QUAYVOX": str(BUILD_DIRECTORY / "quayvox"),
-        "QUAYVOX_LIBRARY": str(BUILD_DIRECTORY / "deps/libquayvox_ffi.so"),
-        **os.environ,
-    }
-    command = ["timeout", "--kill-after=5", str(TIMEOUT_S), "unshare", "--net"]
-    command += ["sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-    command += [sys.executable, DIRECTORY / f"cases/{script_name}.py", *options]
-    result = subprocess.run(command, env=environment, capture_output=True, text=True)
-    output = result.stdout + result.stderr
-    if result.returncode == 1 and "BUG:" in result.stdout:
-        raise PromiseError(output)
-    assert result.returncode == 0, output
+def test_case(name, results):
+    result = results[name].result()
+    if result.returncode == 1 and "\nBUG:" in f"\n{result.stdout}":
+        raise PromiseError(result.stdout)
+    assert result.returncode == 0, result.stdout

@@ -1,0 +1,40 @@
+"""A rollback of every control disk loses an account, and no later version exists. The status
+must report that, once. --control reboots the nodes on their own disks."""
+
+import shutil
+import time
+
+from testbed import CONTROLS, PASSWORD, run_scenario, wait_until
+
+
+def run_rollback(cluster, is_control):
+    cluster.start_cluster(channels=["Gang 1"])
+    names = CONTROLS
+
+    def reboot_nodes(saved_label, loaded_label):
+        for name in names:
+            cluster.stop_node(name)
+        for name in names:
+            data_directory = cluster.directory / "port" / name / "data"
+            shutil.copytree(data_directory, cluster.directory / f"{saved_label}-{name}")
+            cluster.nodes[name].erase_disk()
+            shutil.copytree(cluster.directory / f"{loaded_label}-{name}", data_directory)
+            cluster.start_node(name)
+        assert wait_until(lambda: cluster.try_ctl("account", "list").returncode == 0, 60)
+
+    cluster.add_member("Anna", "Gang 1")
+    reboot_nodes("old", "old")
+    cluster.run_ctl("account", "add", "mette", "--role", "viewer", standard_input=PASSWORD)
+    time.sleep(3)
+    reboot_nodes("new", "new" if is_control else "old")
+    reboot_nodes("last", "last")
+    is_lost = "mette" not in cluster.run_ctl("account", "list").stdout
+    kinds = [problem["kind"] for problem in cluster.get_json("status")["problems"]]
+    record_count = cluster.run_ctl("audit", "--administration").stdout.count(
+        "lost with the control disks"
+    )
+    if ("data_lost" in kinds, record_count) != (is_lost, int(is_lost)):
+        return f"the account is lost: {is_lost}; problems: {kinds}; loss records: {record_count}"
+
+
+run_scenario(run_rollback)

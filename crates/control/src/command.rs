@@ -388,7 +388,6 @@ pub enum RejectionCause {
     NoHolder = 7,
     NoCall = 8,
     NotEnrolled = 9,
-    RelayOutdated = 10,
 }
 
 #[derive(Clone, PartialEq, Eq, Message, thiserror::Error)]

@@ -96,9 +96,8 @@ impl HeadsetRequests {
         let mut outcome = response.outcome.clone();
         let is_preparation = attempt.phase == RequestPhase::Prepare;
         if is_preparation && matches!(outcome, Outcome::Acknowledged(_)) {
-            let evidence = control.capture_evidence();
             let state = control.get_state();
-            outcome = match state.build_headset_request(&evidence, &attempt.request) {
+            outcome = match state.build_headset_request(&attempt.request) {
                 Ok(_) => Outcome::Acknowledged(state.snapshot.revision),
                 Err(rejection) => Outcome::Rejected(rejection),
             };
@@ -190,12 +189,8 @@ fn submit_request(
     request: &HeadsetRequest,
     phase: RequestPhase,
 ) -> Result<RequestId, Rejection> {
-    let evidence = control.capture_evidence();
-    let request = request.build_checked_request(
-        control.get_state(),
-        &evidence,
-        phase == RequestPhase::Commit,
-    )?;
+    let request =
+        request.build_checked_request(control.get_state(), phase == RequestPhase::Commit)?;
     Ok(control.submit(now, Request { time_ms, ..request }))
 }
 

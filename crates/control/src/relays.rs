@@ -35,8 +35,6 @@ struct RelayLink {
     once_heard_control_nodes: BTreeSet<u32>,
     /// When the unanswered `Fetch` was sent. There is at most one, so an answer needs no id.
     fetch_sent_at: Option<LocalTime>,
-    /// It runs version 0.1.0, which refuses a delta with no operations.
-    refuses_empty_deltas: bool,
     is_subscribed: bool,
     /// The newest revision that a subscriber holds or has been sent.
     sent: Option<Revision>,
@@ -45,13 +43,6 @@ struct RelayLink {
     sent_administration_time_ms: Option<i64>,
     /// The value of `Relays::bulk_count` at this relay's last paced update.
     bulk_sequence: u64,
-}
-
-impl RelayLink {
-    fn can_take_deltas(&self, deltas: &DeltaLog) -> bool {
-        deltas.has_successor(self.sent)
-            && !(self.refuses_empty_deltas && deltas.has_empty_change_after(self.sent))
-    }
 }
 
 #[derive(Default)]
@@ -178,7 +169,6 @@ impl Relays {
                 heard_control_nodes: Vec::new(),
                 once_heard_control_nodes: BTreeSet::new(),
                 fetch_sent_at: None,
-                refuses_empty_deltas: false,
                 is_subscribed: false,
                 sent: None,
                 sent_rejection: None,
@@ -197,9 +187,6 @@ impl Relays {
             Ok(RelayToControl::Health(health)) => {
                 link.heard_control_nodes.clone_from(&health.heard_control_nodes);
                 link.once_heard_control_nodes.extend(&health.heard_control_nodes);
-            }
-            Ok(RelayToControl::Sessions(reports)) => {
-                link.refuses_empty_deltas = reports.stored.is_none()
             }
             Ok(RelayToControl::Subscribe(request)) => {
                 (link.is_subscribed, link.sent) = (true, request.revision.map(Into::into));
@@ -317,11 +304,11 @@ impl Relays {
             .filter(|link| link.is_subscribed && link.sent < revision)
             .collect();
         links.sort_by_key(|link| link.bulk_sequence);
-        let needs_snapshot = links.iter().any(|link| !link.can_take_deltas(&self.deltas));
+        let needs_snapshot = links.iter().any(|link| !self.deltas.has_successor(link.sent));
         self.snapshot_message.take_if(|(encoded, _)| {
             !links
                 .iter()
-                .any(|link| link.sent < Some(*encoded) && !link.can_take_deltas(&self.deltas))
+                .any(|link| link.sent < Some(*encoded) && !self.deltas.has_successor(link.sent))
                 || (*encoded != head.revision && !self.deltas.has_successor(Some(*encoded)))
         });
         let mut updates = BTreeMap::new();
@@ -335,7 +322,7 @@ impl Relays {
                 ControlToRelay::Update(update).into_bytes()
             };
             let (sent, message) = match &self.snapshot_message {
-                _ if link.can_take_deltas(&self.deltas) => {
+                _ if self.deltas.has_successor(link.sent) => {
                     (head.revision, updates.entry(link.sent).or_insert_with(build_update).clone())
                 }
                 Some(encoded) if link.sent < Some(encoded.0) => encoded.clone(),

@@ -133,7 +133,7 @@ pub(crate) struct Heartbeat {
     /// Present while the sender is unverified.
     #[prost(message, optional, tag = 22)]
     pub relay_contact: Option<RelayContact>,
-    /// The newest `Request::rules_version` that the sender implements; 0 before version 3.
+    /// The newest `Request::rules_version` that the sender implements. During a rolling upgrade, no node may propose newer rules than this.
     #[prost(uint32, tag = 23)]
     pub rules_version: u32,
     #[prost(bool, tag = 24)]

@@ -77,7 +77,7 @@ impl Headset {
                 );
                 record_enrolment(&mut self.store, true);
                 self.verify_selection(now, attached.selection_serial);
-                self.link_monitor.record_attachment(attached.answers_probes);
+                self.link_monitor.record_attachment();
                 for message in self.device_reports.iter_messages() {
                     send_message(connection, message, &mut self.outputs);
                 }

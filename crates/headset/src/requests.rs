@@ -26,7 +26,7 @@ const NO_REPLY_REASON: &str = "no control node answered; existing routes keep ca
 pub(crate) enum RequestResult {
     Accepted(Version),
     Rejected(String),
-    /// No commit was requested, so only a node that predates `RequestPhase` can still apply it.
+    /// No commit was requested, so it cannot apply.
     TimedOut(String),
     /// The request may have applied, or may still apply.
     Unconfirmed(String),

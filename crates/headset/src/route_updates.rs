@@ -41,7 +41,6 @@ impl Headset {
         let previous = self.views.applied.replace(view.clone());
         self.connections
             .set_supervised(now, view.channels.iter().any(|channel| channel.safety_critical));
-        self.emergencies.is_personal = !self.lock.is_pooled(&view);
         let change = self.lock.apply_view(&view, self.requests.has_request(RequestKind::SignIn));
         if let Some(change) = change {
             self.clear_holder_state(now, previous.as_deref(), &view, change);

@@ -6,7 +6,6 @@ use quayvox_protocol::recording::ClockOffset;
 use quayvox_protocol::time::LocalTime;
 
 const SAMPLE_COUNT: usize = 15;
-const MIN_LEGACY_SAMPLE_COUNT: usize = 3;
 /// A smaller difference may be the delay of the samples.
 const TOLERANCE_MS: u64 = 200;
 
@@ -38,27 +37,14 @@ impl ClusterTime {
     /// See [`ClockOffset::from_round_trip`].
     pub fn record_sample(&mut self, sent_at: LocalTime, now: LocalTime, time_ms: i64) {
         let Some((sample, _)) = ClockOffset::from_round_trip(sent_at, now, time_ms) else { return };
-        if !std::mem::replace(&mut self.is_confirmed, true) {
-            self.samples.clear();
-        }
-        self.add_sample(sample, 1);
-    }
-
-    /// Follows control nodes of an earlier release, which cannot confirm a time, until one is confirmed.
-    pub fn record_legacy_sample(&mut self, now: LocalTime, time_ms: i64) {
-        if !self.is_confirmed {
-            self.add_sample(ClockOffset::from_sample(now, time_ms), MIN_LEGACY_SAMPLE_COUNT);
-        }
-    }
-
-    fn add_sample(&mut self, sample: ClockOffset, min_sample_count: usize) {
+        self.is_confirmed = true;
         if self.samples.len() == SAMPLE_COUNT {
             self.samples.pop_front();
         }
         self.samples.push_back(sample.0);
         let mut samples = Vec::from(self.samples.clone());
         let median = *samples.select_nth_unstable(self.samples.len() / 2).1;
-        if samples.len() >= min_sample_count && median.abs_diff(self.offset.0) > TOLERANCE_MS {
+        if median.abs_diff(self.offset.0) > TOLERANCE_MS {
             self.offset = ClockOffset(median);
         }
     }

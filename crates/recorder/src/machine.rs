@@ -409,8 +409,6 @@ impl Recorder {
     ) {
         if let Some(sent_at) = request.echoed_micros.map(LocalTime::from_micros) {
             self.confirm_time(sent_at, now, request.time_ms);
-        } else if !request.is_unconfirmed {
-            self.time.record_legacy_sample(now, request.time_ms);
         }
         self.removed_key_hashes.extend(request.removed_key_hashes.into_iter().map(Vec::from));
         if let Some(topology) = request.topology.and_then(|bytes| Topology::decode(&bytes).ok()) {
@@ -525,13 +523,11 @@ mod tests {
     }
 
     #[test]
-    fn control_nodes_of_an_earlier_release_set_only_an_unconfirmed_time() {
-        let legacy = StatusRequest { time_ms: 91_000, ..StatusRequest::default() };
-        assert_eq!(compute_time(&[&legacy]), (91_000, false));
-        let unconfirmed = StatusRequest { is_unconfirmed: true, ..legacy.clone() };
+    fn only_a_request_with_an_echo_sets_the_time() {
+        let unconfirmed = StatusRequest { time_ms: 91_000, ..StatusRequest::default() };
         assert_eq!(compute_time(&[&unconfirmed]), (1000, false));
         let echoed_micros = Some(NOW.as_micros());
         let confirmed = StatusRequest { time_ms: 5000, echoed_micros, ..StatusRequest::default() };
-        assert_eq!(compute_time(&[&legacy, &confirmed, &legacy]), (5000, true));
+        assert_eq!(compute_time(&[&unconfirmed, &confirmed, &unconfirmed]), (5000, true));
     }
 }

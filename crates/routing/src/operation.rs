@@ -327,32 +327,6 @@ impl Operation {
         }
     }
 
-    /// Returns whether a relay of version 0.1.0 applies the operation as this build does.
-    pub fn is_known_to_first_release(&self) -> bool {
-        match self {
-            Self::AddNode(add) => matches!(add.role(), Role::Relay | Role::Control),
-            Self::AddUser(AddUser { number, .. }) | Self::UpdateUser(UpdateUser { number, .. }) => {
-                number.is_none()
-            }
-            Self::AddChannel(add) => !add.evacuation && !add.recorded,
-            Self::UpdateChannel(update) => update.evacuation.or(update.recorded).is_none(),
-            Self::AddSite(_)
-            | Self::RemoveSite(_)
-            | Self::UpdateNode(_)
-            | Self::RemoveNode(_)
-            | Self::RemoveUser(_)
-            | Self::RemoveChannel(_)
-            | Self::Join(_)
-            | Self::Leave(_)
-            | Self::Move(_)
-            | Self::Mute(_)
-            | Self::Unmute(_)
-            | Self::AddHeadset(_)
-            | Self::RevokeHeadset(_) => true,
-            _ => false,
-        }
-    }
-
     /// Returns the name of the user that the operation creates or changes.
     pub fn get_user_name(&self) -> Option<&str> {
         match self {

@@ -26,7 +26,7 @@ pub struct ViewUpdate {
     version: u64,
     #[prost(uint64, optional, tag = 3)]
     base_version: Option<u64>,
-    /// Its channels include `patched_channels`, so a headset that predates patches hears them.
+    /// Its channels include `patched_channels`.
     #[prost(message, required, boxed, tag = 4)]
     user: Box<UserRecord>,
     /// Only the channels that differ from the base.
@@ -125,10 +125,7 @@ impl View {
         let channels = self.iter_slices().filter_map(|channel| {
             let old = base.and_then(|base| base.get_channel(channel.id));
             let is_changed = old.is_none_or(|old| old.changed_at != channel.changed_at);
-            is_changed.then(|| {
-                SliceRecord::new(channel, old.map(Arc::as_ref))
-                    .state_own_grant(channel, self.user.id)
-            })
+            is_changed.then(|| SliceRecord::new(channel, old.map(Arc::as_ref)))
         });
         let patched_channels = Vec::from_iter(self.patched.iter().map(|slice| slice.id.0));
         let mut user = Box::new(UserRecord::from(self.user.as_ref()));

@@ -11,7 +11,6 @@ use quayvox_control::{
     AccessRole, Account, Command, Credential, Request, SignInSession, SiteLimit, State, Status,
     TOKEN_ACTOR_PREFIX, Token,
 };
-use quayvox_protocol::distribution::STATUS_INTERVAL;
 use quayvox_routing::{Operation, Revision, Role, SiteId, Snapshot};
 
 use super::extract::Authenticated;
@@ -93,7 +92,7 @@ impl NodeState {
     /// majority of voters and a relay that kept its disk must then answer, or else two such relays, so
     /// that one old host revives no token. None that answers may be ahead.
     fn is_confirmed_by_majority(&self) -> bool {
-        let Status { peers, voters, is_recovering, .. } = &self.status;
+        let Status { peers, voters, .. } = &self.status;
         let peers = peers.iter().filter(|peer| voters.contains(&peer.node));
         let revisions = peers.filter_map(|peer| peer.revision);
         let mut revisions =
@@ -105,9 +104,7 @@ impl NodeState {
         revisions.extend(reports.iter().filter_map(|report| report.revision).map(Revision::from));
         let kept_count =
             reports.iter().filter(|report| report.administration_time_ms.is_some()).count();
-        // A relay of version 0.2.0 does not show whether it kept its disk.
-        let has_relay = kept_count > 0 || !(reports.is_empty() || *is_recovering);
-        (has_majority && has_relay || kept_count > 1)
+        (has_majority && kept_count > 0 || kept_count > 1)
             && revisions.iter().max() <= Some(&self.get_credential_state().snapshot.revision)
     }
 }
@@ -232,24 +229,7 @@ impl Caller {
 
     pub fn authorize_operations(&self, operations: &[Operation]) -> HttpResult<()> {
         let needs_admin = operations.iter().any(Operation::needs_admin);
-        self.require_role(if needs_admin { AccessRole::Admin } else { AccessRole::Dispatcher })?;
-        if operations.iter().all(Operation::is_known_to_first_release) {
-            return Ok(());
-        }
-        self.require_upgraded_relays()
-    }
-
-    /// Gives relays that have just started the time to report to this node.
-    pub async fn wait_for_upgraded_relays(&self) {
-        let control = &self.server.control;
-        let wait =
-            control.wait_until(|state| state.require_upgraded_relays(&state.evidence).is_ok());
-        let _ = tokio::time::timeout(STATUS_INTERVAL, wait).await;
-    }
-
-    pub fn require_upgraded_relays(&self) -> HttpResult<()> {
-        let state = self.get_state();
-        state.require_upgraded_relays(&state.evidence).map_err(HttpError::invalid)
+        self.require_role(if needs_admin { AccessRole::Admin } else { AccessRole::Dispatcher })
     }
 
     pub fn get_site_limit(&self) -> SiteLimit<'_> {

@@ -62,9 +62,6 @@ pub async fn build_change_command(
     let ChangeRequest { key, mut operations, badges, expected_version, base_version, confirmed } =
         request;
     operations.extend(badges.iter().map(|entry| ChangeBadge { user: entry.user.clone() }.into()));
-    if !operations.iter().all(Operation::is_known_to_first_release) {
-        caller.wait_for_upgraded_relays().await;
-    }
     caller.authorize_operations(&operations)?;
     // Names and risks depend on the current routes. Only a committed key's result does not.
     let is_retry = caller.get_state().has_key(&caller.actor, &key);

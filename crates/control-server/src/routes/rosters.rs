@@ -119,11 +119,7 @@ impl RosterQuery {
     }
 
     fn plan_change(&self, caller: &Caller, roster: &Roster, state: &NodeState) -> Plan {
-        let upgrade_check = caller.require_upgraded_relays().map_err(|error| error.0.message);
         let authorize_operation = |operation: &Operation| {
-            if !operation.is_known_to_first_release() {
-                upgrade_check.clone()?;
-            }
             caller
                 .get_site_limit()
                 .check_operation(&state.snapshot, operation)
@@ -374,11 +370,6 @@ async fn apply_roster(
     };
 
     let state = caller.read_state().await?;
-    // Release 0.2.0 appended the file's digest to the key.
-    if let Some(Ok(revision)) = state.get_key_result(&caller.actor, &format!("{key}:{file_id}")) {
-        authorize_retry(&caller, &state, revision.version)?;
-        return Ok(Json(acknowledge(*revision, None)));
-    }
     if state.has_key(&caller.actor, &key) {
         return fetch_earlier_result().await;
     }

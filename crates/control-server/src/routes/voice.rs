@@ -41,7 +41,6 @@ async fn start_voice(
         let headset = rand::random();
         // A malformed request must change nothing.
         sign_request(UserId(0), HeadsetId(headset))?;
-        caller.require_upgraded_relays()?;
         let command = StartVoice { headset, expires_at_ms: session.expires_at_ms };
         caller.submit_command(&generate_key(), Command::StartVoice(command)).await?;
     }

@@ -71,8 +71,7 @@ impl SoftState {
             RelayToControl::Status(report) => drop(self.relays.insert(relay, (report, now))),
             RelayToControl::Health(mut health) => {
                 // Only a restart makes a relay forget an outage before a headset returns.
-                // Relays of version 0.2.0 omit `has_had_headsets`.
-                if !(health.has_had_headsets || health.has_reachable_headsets)
+                if !health.has_had_headsets
                     && let Some(previous) = self.relay_health.get(&relay)
                 {
                     health.lost_headset_count =

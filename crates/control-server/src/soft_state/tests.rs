@@ -148,9 +148,8 @@ fn ranks_access_points_and_separates_congestion_from_loss() {
 fn a_headset_outage_outlives_a_restart_of_its_relay() {
     let mut soft = SoftState::default();
     let lost_counts =
-        [(40, false), (0, false), (0, true)].map(|(lost_headset_count, has_reachable_headsets)| {
-            let health =
-                RelayHealth { lost_headset_count, has_reachable_headsets, ..Default::default() };
+        [(40, false), (0, false), (0, true)].map(|(lost_headset_count, has_had_headsets)| {
+            let health = RelayHealth { lost_headset_count, has_had_headsets, ..Default::default() };
             soft.handle_message(
                 Instant::now(),
                 Timestamp::now(),

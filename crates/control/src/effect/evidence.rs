@@ -52,8 +52,6 @@ struct RelayEvidence {
     is_current: bool,
     /// Its complete report has not arrived yet.
     has_new_connection: bool,
-    /// False for a relay that predates `SessionReports::stored`, whose status stands in for it.
-    reports_stored_revision: bool,
     stored: StoredRevisions,
     /// The headsets that the relay hears, or heard when it became unreachable.
     headsets: imbl::OrdSet<HeadsetKey>,
@@ -136,8 +134,6 @@ impl Evidence {
                 relay.is_current = report.is_current;
                 if report.has_detected_fork {
                     relay.stored = StoredRevisions::default();
-                } else if !relay.reports_stored_revision && report.is_current {
-                    relay.stored.record_revision(now, report.revision.unwrap_or_default().into());
                 }
                 if !relay.has_new_connection && now >= relay.absence_deadline {
                     for key in std::mem::take(&mut relay.absent_headsets) {
@@ -147,7 +143,6 @@ impl Evidence {
             }
             RelayToControl::Sessions(reports) => {
                 relay.reported_at = now;
-                relay.reports_stored_revision = reports.stored.is_some();
                 if let Some(stored) = reports.stored {
                     relay.stored.record_revision(now, stored.into());
                 }
@@ -264,12 +259,6 @@ impl Evidence {
 
     pub fn is_reachable(&self, relay: NodeId) -> bool {
         self.relays.get(&relay).is_some_and(|relay| relay.is_reachable(self.now))
-    }
-
-    /// Returns whether `relay` is newer than version 0.1.0; `None` if it has reported no revision.
-    pub(crate) fn is_upgraded(&self, relay: NodeId) -> Option<bool> {
-        let relay = self.relays.get(&relay)?;
-        relay.stored.get_newest().map(|_| relay.reports_stored_revision)
     }
 
     /// Returns the sites that have relays, none of them reachable.

@@ -87,9 +87,6 @@ impl CommitTimes {
                     .any(|commit| commit.term == position.term && commit.index < position.index)
         });
         let commands = confirmed.map(|(_, time)| LogCommand::RecordCommitTime(time)).collect();
-        // An older control node does not know the command.
-        if consensus.get_store().state.rules_version >= 3 {
-            consensus.propose_commands(commands);
-        }
+        consensus.propose_commands(commands);
     }
 }

@@ -90,7 +90,6 @@ impl DivergenceDetector {
                 if lineage == own.revision.lineage {
                     self.conflicting_relays.extend(holders);
                 } else if let Some(relay) = holders.first()
-                    && store.state.rules_version >= 3
                     && has_same_control_nodes(newer, own)
                     && self.forked_lineage.replace(lineage) != Some(lineage)
                 {
@@ -108,9 +107,7 @@ impl DivergenceDetector {
     ) -> Option<NodeId> {
         let own = state.snapshot.revision;
         let conflicting_relays = std::mem::take(&mut self.conflicting_relays);
-        // An older control node does not know the command that starts the lineage.
-        let reports = relays.iter_reports(now).filter(|_| state.rules_version >= 3);
-        let forked = reports.filter(|(relay, report)| {
+        let forked = relays.iter_reports(now).filter(|(relay, report)| {
             let revision = report.revision.map(Revision::from);
             revision.is_some_and(|revision| {
                 revision.lineage == own.lineage

@@ -57,7 +57,6 @@ use stalls::StallDetector;
 use verification::Verification;
 
 use crate::agreement::Agreement;
-use crate::command::RULES_VERSION;
 use crate::peers::Peers;
 use crate::poll::Confirmation;
 use crate::relays::Relays;
@@ -149,29 +148,11 @@ impl Control {
     }
 
     /// Yields exactly one response.
-    pub fn submit(&mut self, now: LocalTime, mut request: Request) -> RequestId {
-        if !self.may_use_newest_rules(now) {
-            request.rules_version = request.rules_version.min(RULES_VERSION - 1);
-        }
+    pub fn submit(&mut self, now: LocalTime, request: Request) -> RequestId {
         let may_remove_node = proposer::may_alter_nodes(&request);
         let id = self.add_request(now, Some(request));
         self.removals.request_ids.extend(may_remove_node.then_some(id));
         id
-    }
-
-    /// An older build would apply an entry under its own rules, and replay it under the newer ones.
-    fn may_use_newest_rules(&self, now: LocalTime) -> bool {
-        let store = self.consensus.get_store();
-        let is_upgraded = |node| {
-            node == self.consensus.get_node()
-                || self
-                    .peers
-                    .get_heartbeat(now, node)
-                    .is_some_and(|peer| peer.rules_version >= RULES_VERSION)
-        };
-        // A recovering node's disk may list too few nodes.
-        store.state.rules_version >= RULES_VERSION
-            || (!self.is_recovering() && store.iter_listed_nodes().all(is_upgraded))
     }
 
     /// After its acknowledgement, `get_state` includes each change acknowledged before this call.

@@ -323,10 +323,7 @@ impl Verification {
         });
         let commands = [
             Some(LogCommand::AdoptRejections(rejections)),
-            min_lineage.map(match store.state.rules_version {
-                3.. => LogCommand::StartLineageWithNewCallIds,
-                _ => LogCommand::StartLineage,
-            }),
+            min_lineage.map(LogCommand::StartLineageWithNewCallIds),
             alerts.map(|command| build_entry(store, "alerts", command)),
             build_topology_change(store, fence)
                 .map(|change| build_entry(store, "topology", (&change).into())),
@@ -465,8 +462,7 @@ fn build_repairs(state: &State, update: &Update) -> Vec<Command> {
         .describe_losses(state)
         .map(|loss| Command::LogAdministration(summarize_loss(&loss)));
     let mut ids = state.collect_lost_suspensions(update);
-    // An older control node does not know the command.
-    ids.retain(|id| state.rules_version >= 3 && adopted.schedules.records.contains_key(id));
+    ids.retain(|id| adopted.schedules.records.contains_key(id));
     ids.into_iter().map(Command::SuspendScheduled).chain(loss).collect()
 }
 

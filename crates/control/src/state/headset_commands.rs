@@ -8,7 +8,7 @@ use quayvox_routing::*;
 
 use super::changes::calls::follow_continuations;
 use super::{Badges, State};
-use crate::{Command, Evidence, Rejection, RejectionCause as Cause, Request};
+use crate::{Command, Rejection, RejectionCause as Cause, Request};
 
 /// Precedes the name of a headset's user or device where the headset is an actor.
 pub(super) const ACTOR_PREFIX: &str = "headset:";
@@ -82,19 +82,10 @@ enum LoggedAction {
 }
 
 impl HeadsetRequest {
-    pub(super) fn build_request(
-        &self,
-        state: &State,
-        evidence: &Evidence,
-    ) -> Result<Request, Rejection> {
-        self.build_checked_request(state, evidence, false)
-    }
-
     /// With `is_prepared`, only the log rejects the operation, so that no other copy applies later.
     pub(crate) fn build_checked_request(
         &self,
         state: &State,
-        evidence: &Evidence,
         is_prepared: bool,
     ) -> Result<Request, Rejection> {
         let prepared_version = is_prepared.then_some(self.base_version.0);
@@ -102,13 +93,8 @@ impl HeadsetRequest {
         let sender = command.require_sender(&state.snapshot)?;
         let actor = format!("{ACTOR_PREFIX}{}", sender.name);
         let key = format!("{:x}-{:x}", self.headset.0, self.nonce);
-        if !state.has_key(&actor, &key) {
-            if !is_prepared {
-                command.derive_operation(&state.snapshot, &state.badges)?;
-            }
-            if matches!(self.action, HeadsetAction::StartCall { .. }) {
-                state.require_upgraded_relays(evidence)?;
-            }
+        if !is_prepared && !state.has_key(&actor, &key) {
+            command.derive_operation(&state.snapshot, &state.badges)?;
         }
         Ok(Request { actor, ..Request::new(key, Command::Headset(command)) })
     }
@@ -291,7 +277,7 @@ fn a_prepared_call_conflicts_after_a_rename_of_its_caller() {
     };
     let causes = [before, after].map(|snapshot| {
         let mut state = State::new(&snapshot, "token");
-        let request = request.build_checked_request(&state, &Evidence::default(), true).unwrap();
+        let request = request.build_checked_request(&state, true).unwrap();
         state.apply_request(&request).err().map(|rejection| rejection.cause())
     });
     assert_eq!(causes, [None, Some(Cause::Conflict)]);

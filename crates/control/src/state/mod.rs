@@ -46,9 +46,9 @@ mod voices;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use quayvox_routing::{Node, NodeId, Operation, Revision, Role, Snapshot, Version};
+use quayvox_routing::{Node, NodeId, Operation, Revision, Snapshot, Version};
 
-use crate::{Evidence, Rejection, RejectionCause, Request};
+use crate::{Rejection, Request};
 
 pub use administration_log::AdministrationLog;
 pub use alert_log::{AlertLog, AlertRecord, AlertRecords};
@@ -96,7 +96,7 @@ pub struct State {
     pub administration_log: AdministrationLog,
     /// Their certificates are no longer accepted.
     pub removed_nodes: OrdSet<NodeId>,
-    /// Added under rules version 3 or later, so they never ran version 0.1.0.
+    /// Added under rules version 3 or later, so `unenrolled_nodes` is complete for them.
     upgraded_nodes: OrdSet<NodeId>,
     /// Each got an enrolment token, and has never had a certificate, so it holds no version.
     pub unenrolled_nodes: OrdSet<NodeId>,
@@ -117,12 +117,8 @@ impl State {
 
     /// Returns the request to submit, without its time. What this state would reject fails here, so
     /// that it does not enter the log.
-    pub fn build_headset_request(
-        &self,
-        evidence: &Evidence,
-        request: &HeadsetRequest,
-    ) -> Result<Request, Rejection> {
-        request.build_request(self, evidence)
+    pub fn build_headset_request(&self, request: &HeadsetRequest) -> Result<Request, Rejection> {
+        request.build_checked_request(self, false)
     }
 
     /// Returns the enrolled headset of a sign-in session.
@@ -133,24 +129,6 @@ impl State {
     /// Returns what makes the browser users agree with the accounts and sessions at `time_ms`.
     pub fn derive_voice_endings(&self, time_ms: i64) -> Vec<Operation> {
         self.voices.derive_endings(&self.snapshot, (&self.principals, &self.sessions), time_ms)
-    }
-
-    /// Fails while a relay may run version 0.1.0, which reports no stored revision and no certificate.
-    pub fn require_upgraded_relays(&self, evidence: &Evidence) -> Result<(), Rejection> {
-        let outdated = self.snapshot.topology.iter_nodes(Role::Relay).find(|relay| {
-            let mut tokens = self.enrolments.tokens.values();
-            !evidence.is_upgraded(relay.id).unwrap_or_else(|| {
-                self.upgraded_nodes.contains(&relay.id)
-                    || self.certificates.find_record((*relay).into()).is_some()
-                    || tokens.any(|token| token.node == Some(relay.id.0) && token.origin.is_some())
-            })
-        });
-        outdated.map_or(Ok(()), |relay| {
-            Err(RejectionCause::RelayOutdated.with_message(format!(
-                "this change needs every relay to be upgraded and reachable; upgrade, start or remove {}",
-                relay.name
-            )))
-        })
     }
 
     /// Returns whether `node` has never had a certificate. `unenrolled_nodes` lacks the nodes that

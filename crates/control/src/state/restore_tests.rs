@@ -371,16 +371,6 @@ fn a_node_stays_removed_after_a_rollback() {
 }
 
 #[test]
-fn a_relay_that_this_release_added_is_upgraded_with_no_enrolment_token() {
-    let mut port = Port::new();
-    port.state = super::tests::create_state();
-    let backup = port.take_backup();
-    port.apply_operation(crate::tests::cluster::build_add_node(2, Role::Relay));
-    port.restore_backup(&backup, false);
-    assert_eq!(port.state.require_upgraded_relays(&Evidence::default()), Ok(()));
-}
-
-#[test]
 fn a_restore_keeps_the_enrolment_tokens_that_are_valid_now() {
     let mut port = Port::new();
     for (text, name) in [("valid", "Anna"), ("revoked", "Anna"), ("removed", "Bo")] {

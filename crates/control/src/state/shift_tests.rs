@@ -74,7 +74,7 @@ impl Port {
     }
 
     fn deliver_request(&mut self, request: &HeadsetRequest) -> Result<Revision, RejectionCause> {
-        let request = self.state.build_headset_request(&Evidence::default(), request);
+        let request = self.state.build_headset_request(request);
         request.and_then(|request| self.apply_request(request)).map_err(|error| error.cause())
     }
 
@@ -116,7 +116,7 @@ fn a_delayed_sign_in_never_overrides_a_later_one() {
     let mut port = Port::new();
     let mut same_user = port.read_badge("unit 1", "badge-of-anna");
     let same_device = port.read_badge("unit 2", "badge-of-bo");
-    let in_flight = port.state.build_headset_request(&Evidence::default(), &same_user).unwrap();
+    let in_flight = port.state.build_headset_request(&same_user).unwrap();
     let newest = port.read_badge("unit 2", " BADGE-of-anna");
     let revision = port.deliver_request(&newest).unwrap();
 
@@ -250,7 +250,7 @@ fn a_sign_in_or_a_call_is_no_conflict_for_an_operator() {
     assert_eq!(port.apply_command(mute).unwrap_err().kind(), RejectionKind::Conflict);
 }
 
-/// A node of the previous release ignores the fields that it lacks, and must reach the same state.
+/// Under those rules, the nodes that first applied the entry ignored `prepared_version`.
 #[test]
 fn a_prepared_request_of_rules_version_2_applies_like_an_unprepared_one() {
     let snapshots = [false, true].map(|is_prepared| {
@@ -259,8 +259,7 @@ fn a_prepared_request_of_rules_version_2_applies_like_an_unprepared_one() {
         port.send_action("Anna", HeadsetAction::StartCall { callee: "Bo".into() }).unwrap();
         let crossed = port.create_request("Bo", HeadsetAction::StartCall { callee: "Anna".into() });
         for request in [crossed, stale] {
-            let request =
-                request.build_checked_request(&port.state, &Evidence::default(), is_prepared);
+            let request = request.build_checked_request(&port.state, is_prepared);
             let _ = port.apply_request(Request { rules_version: 2, ..request.unwrap() });
         }
         port.state.snapshot

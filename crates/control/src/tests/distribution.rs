@@ -295,28 +295,6 @@ fn recovering_node_supplies_its_last_signed_revision() {
 }
 
 #[test]
-fn relay_of_version_0_1_0_gets_a_snapshot_for_a_delta_with_no_operations() {
-    for is_upgraded in [false, true] {
-        let (mut cluster, revision) = (Cluster::start(1, 1), Some(Revision::new(1, 1).into()));
-        let connection = cluster.connect_relay(2, 1);
-        let stored = revision.filter(|_| is_upgraded);
-        for message in [
-            RelayToControl::Sessions(SessionReports { stored, ..Default::default() }),
-            RelayToControl::Subscribe(CatchUpRequest { revision }),
-        ] {
-            send_message(&mut cluster, connection, message);
-        }
-        cluster.execute_request(1, Request::new("revocation", Command::EndVoices(())));
-        cluster.advance_ms(100);
-        cluster.add_user(1, "anna");
-        let has_snapshots = take_messages(&mut cluster).into_iter().map(|message| {
-            matches!(message, ControlToRelay::Update(Update { snapshot: Some(_), .. }))
-        });
-        assert_eq!(Vec::from_iter(has_snapshots), [!is_upgraded, false]);
-    }
-}
-
-#[test]
 fn relay_and_follower_that_stop_applying_changes_are_reported_by_every_node() {
     let mut cluster = Cluster::start(3, 1);
     let [leader, follower, stalled] = cluster.get_roles();

@@ -282,20 +282,3 @@ fn terms_that_polls_raised_do_not_slow_the_election() {
     cluster.advance_ms(2000);
     assert!(cluster.get_node(leader).is_leader());
 }
-
-#[test]
-fn newest_rules_wait_until_every_control_node_reports_them() {
-    let mut cluster = Cluster::start(3, 1);
-    let (mut state, mut disk) = (cluster.get_node(1).get_state().clone(), Entries::new());
-    state.rules_version = 2;
-    crate::create_genesis_from_backup(state, &[]).apply_to(&mut disk);
-    (1..=3).for_each(|node| cluster.replace_disk(node, disk.clone()));
-    cluster.get_host(3).has_old_rules = true;
-    for expected in [2, 3] {
-        cluster.advance_ms(1000);
-        cluster.wait_until_converged();
-        cluster.add_user(1, &format!("user{expected}"));
-        assert_eq!(cluster.get_node(1).get_state().rules_version, expected);
-        cluster.get_host(3).has_old_rules = false;
-    }
-}

@@ -370,24 +370,6 @@ fn rollback_reports_a_lost_token_once_and_a_reboot_reports_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
-fn rollback_reports_a_lost_token_with_relays_of_the_previous_release() {
-    let mut cluster = start_with_relays(1);
-    let old_disk = cluster.copy_disk(1);
-    let token =
-        crate::Token { hash: crate::hash_token("t"), name: "t".into(), ..Default::default() };
-    commit_command(&mut cluster, "token", Command::AddToken(token));
-    cluster.crash_node(1);
-    // A relay of 0.2.0 does not store this time.
-    cluster.mock_relays.values_mut().for_each(|relay| relay.administration_time_ms = None);
-    cluster.replace_disk(1, old_disk);
-    cluster.wait_until_converged();
-    let state = cluster.get_node(1).get_state();
-    assert!(state.find_token("t", 0).is_none());
-    assert!(state.iter_recent_losses(2000).count() > 0, "known issue: the loss is not reported");
-}
-
-#[test]
 fn isolated_node_learns_a_revocation_from_a_relay() {
     for isolated_role in [0, 1] {
         let mut cluster = start_with_relays(3);

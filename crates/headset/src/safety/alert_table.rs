@@ -63,8 +63,6 @@ impl Entry {
 
 pub(crate) struct Emergencies {
     user: UserId,
-    /// `RaiseAlert`, which relays of version 0.1.0 need, names no user, so a pooled device omits it.
-    pub is_personal: bool,
     entries: BTreeMap<AlertId, Entry>,
     /// The own alert that has not been offered yet, so that no acknowledgement can precede a press.
     deferred_id: Option<AlertId>,
@@ -89,7 +87,6 @@ impl Emergencies {
         });
         Self {
             user,
-            is_personal: false,
             entries: entries.collect(),
             deferred_id: None,
             next_press_at: now,
@@ -305,9 +302,6 @@ impl Emergencies {
                 (self.deferred_id, self.next_press_at) = (None, now + MIN_PRESS_INTERVAL);
             }
             broadcast_message(HeadsetMessage::OfferAlert(entry.alert.build_message(now)));
-            if self.is_personal && id.user == self.user.0 && entry.alert.is_open() {
-                broadcast_message(HeadsetMessage::RaiseAlert(id.nonce));
-            }
             if entry.is_acknowledging {
                 broadcast_message(HeadsetMessage::AcknowledgeAlert(id));
             }

@@ -45,8 +45,8 @@ pub(crate) struct LinkMonitor {
     /// Consecutive, up to the latest.
     lossy_interval_count: u32,
     probe: Option<PendingProbe>,
-    /// See `Attached::answers_probes`.
-    are_probes_answered: bool,
+    /// Until then, only `STARTUP_TIMEOUT` applies.
+    has_attached: bool,
 }
 
 impl LinkMonitor {
@@ -57,7 +57,7 @@ impl LinkMonitor {
             interval_start: None,
             lossy_interval_count: 0,
             probe: None,
-            are_probes_answered: false,
+            has_attached: false,
         }
     }
 
@@ -94,8 +94,8 @@ impl LinkMonitor {
         self.interval_start = Some(end);
     }
 
-    pub fn record_attachment(&mut self, answers_probes: bool) {
-        (self.are_probes_answered, self.probe) = (answers_probes, None);
+    pub fn record_attachment(&mut self) {
+        (self.has_attached, self.probe) = (true, None);
     }
 
     pub fn record_probe_reply(&mut self) {
@@ -105,7 +105,7 @@ impl LinkMonitor {
     /// Starts a check that reliable messages pass, unless one is running. If it returns true, the
     /// caller sends the first probe with its own message, so that they share a datagram.
     pub fn start_probe(&mut self, now: LocalTime) -> bool {
-        let is_started = self.are_probes_answered && self.probe.is_none();
+        let is_started = self.has_attached && self.probe.is_none();
         if is_started {
             let (deadline, interval) = (now + PROBE_TIMEOUT, MIN_PROBE_INTERVAL);
             self.probe = Some(PendingProbe { deadline, repeats_at: now + interval, interval });

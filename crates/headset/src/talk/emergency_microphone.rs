@@ -10,7 +10,7 @@ use crate::outputs::Outputs;
 const OPEN_DURATION: Duration = Duration::from_secs(10);
 /// The audible part of `Cue::MicrophoneOpened`.
 pub(super) const CUE_DURATION: Duration = Duration::from_millis(120);
-/// A relay sends the route with the alert, unless it is behind this headset or of an older build.
+/// A relay sends the route with the alert, unless it is behind this headset.
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]

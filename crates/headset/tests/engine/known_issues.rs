@@ -98,54 +98,6 @@ fn a_power_off_outside_a_lift_whose_closes_are_all_lost_does_not_alarm_at_a_join
 
 #[test]
 #[should_panic(expected = "known issue:")]
-fn a_member_without_supervision_records_as_of_version_0_1_0_does_not_count_as_lost() {
-    let mut testbed = Testbed::start(2);
-    let mut mutator = RecordMutator::new(1);
-    mutator.omits_supervision_records = true;
-    testbed.restart_client(LISTENER);
-    testbed.clients[LISTENER].mutator = Some(mutator);
-    testbed.advance_millis(2000);
-    testbed
-        .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
-    testbed.advance_millis(4000);
-    assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
-    assert!(testbed.get_alarms(TALKER).is_empty(), "known issue: the talker has a false alarm");
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
-fn a_headset_without_alert_channels_as_of_version_0_1_0_hears_an_emergency() {
-    let mut testbed = Testbed::start(3);
-    testbed.restart_client(LISTENER);
-    testbed.clients[LISTENER].drops_alert_channels = true;
-    testbed.advance_millis(2000);
-    testbed.clients[TALKER].engine.raise_emergency(testbed.now);
-    testbed.advance_millis(2000);
-    let counts = [LISTENER, 2].map(|index| testbed.clients[index].iter_played().count());
-    assert!(counts[1] > 0 && !testbed.get_alarms(LISTENER).is_empty());
-    assert!(counts[0] > 0, "known issue: the headset plays none of the emergency's voice");
-}
-
-/// Version 0.2.0 leaves a call whose channel id changes.
-#[test]
-#[should_panic(expected = "known issue:")]
-fn a_call_keeps_its_id_when_a_pooled_device_of_a_party_changes_holder() {
-    use quayvox_routing::operation::{SignIn, SignOut};
-    let mut testbed = Testbed::start(2);
-    testbed.add_pooled_device("unit");
-    testbed.apply_change([SignIn { device: "unit".into(), user: "user-0".into() }.into()]);
-    testbed.clients[TALKER].engine.call_user(testbed.now, "user-1").unwrap();
-    testbed.advance_millis(300);
-    let get_id = |testbed: &Testbed| {
-        testbed.clients[TALKER].engine.get_status(testbed.now).call.unwrap().channel
-    };
-    let id = get_id(&testbed);
-    testbed.apply_change([SignOut { device: "unit".into() }.into()]);
-    assert!(get_id(&testbed) == id, "known issue: the call has a new channel id");
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
 fn a_return_and_a_power_off_behind_a_partition_do_not_alarm_at_a_later_join() {
     use quayvox_routing::{HeadsetId, SiteId};
     let mut testbed = Testbed::start(2);

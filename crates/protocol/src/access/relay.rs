@@ -86,7 +86,7 @@ pub struct Attached {
     /// The latest non-zero `DeviceDetails::selection_serial` of this headset's earlier sessions.
     #[prost(uint32, tag = "14")]
     pub selection_serial: u32,
-    /// The relay knows `HeadsetMessage::Probe`.
+    /// Always true. Without it, a headset of 0.2.1 sends no `HeadsetMessage::Probe`.
     #[prost(bool, tag = "15")]
     pub answers_probes: bool,
 }

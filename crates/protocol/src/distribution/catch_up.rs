@@ -110,13 +110,6 @@ impl DeltaLog {
         self.find_successor(base).is_some()
     }
 
-    /// Returns whether a delta after `base` has no operations.
-    pub fn has_empty_change_after(&self, base: Option<Revision>) -> bool {
-        let mut deltas =
-            self.deltas.iter().rev().take_while(|delta| Some(delta.get_revision()) > base);
-        deltas.any(|delta| delta.decode_change().is_ok_and(|change| change.operations.is_empty()))
-    }
-
     /// Returns the newest deltas up to `head` that fit into `max_size` bytes, oldest first.
     pub fn collect_newest(&self, head: Revision, max_size: usize) -> Vec<Delta> {
         let mut size = 0;

@@ -116,7 +116,7 @@ pub struct StatusRequest {
     /// recorder knows the round trip. `None` unless a majority of control nodes confirms `time_ms`.
     #[prost(uint64, optional, tag = 3)]
     pub echoed_micros: Option<u64>,
-    /// Set if `echoed_micros` is `None`. Earlier releases send neither field.
+    /// Set if `echoed_micros` is `None`. Without it, a recorder of 0.2.1 adopts `time_ms`.
     #[prost(bool, tag = 4)]
     pub is_unconfirmed: bool,
     /// The SHA-256 hashes of the keys with which removed recorders had enrolled.

@@ -22,7 +22,7 @@ impl Snapshot {
 
     pub(super) fn edit_slice(&mut self, id: ChannelId) -> &mut ChannelSlice {
         let version = self.revision.version;
-        // A headset that predates calls computes its view's version without the call's slice.
+        // The signed hash covers these versions, so every node and every replay must set them.
         if let Some(call) = self.channels[&id].call {
             self.edit_user_status(call.caller);
             self.edit_user_status(call.callee);

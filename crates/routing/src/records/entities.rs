@@ -129,7 +129,7 @@ pub(crate) struct SpeakerRecord {
     /// Absent if it is `RightId::from_channel` of the slice's channel.
     #[prost(message, optional, tag = 5)]
     right_id: Option<RightIdRecord>,
-    /// Present if `speak_since` holds a grant instead; see `SliceRecord::state_own_grant`.
+    /// Replaces `speak_since`. Only relays and stored views of 0.2.1 and earlier have it.
     #[prost(uint64, optional, tag = 6)]
     actual_speak_since: Option<u64>,
 }
@@ -237,22 +237,6 @@ impl SliceRecord {
             }
         }
         record
-    }
-
-    /// A headset of version 0.1.0 stamps its `speak_since` as the grant, so in the view of `user`
-    /// that field must cover the patches of `slice`.
-    pub fn state_own_grant(mut self, slice: &ChannelSlice, user: UserId) -> Self {
-        if let Some(own) =
-            slice.speakers.get(&user).filter(|own| own.speak_since < slice.patched_at)
-        {
-            self.speakers.retain(|record| record.user != user.0);
-            self.speakers.push(SpeakerRecord {
-                speak_since: slice.patched_at.0,
-                actual_speak_since: Some(own.speak_since.0),
-                ..SpeakerRecord::new(slice.id, user, own)
-            });
-        }
-        self
     }
 
     pub fn apply_to(&self, base: Option<&ChannelSlice>) -> ChannelSlice {

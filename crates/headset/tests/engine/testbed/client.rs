@@ -61,8 +61,6 @@ pub struct Client {
     /// Loses each reply to a request, as the end of a connection can.
     pub drops_replies: bool,
     pub drops_requests: bool,
-    /// As version 0.1.0 does.
-    pub drops_alert_channels: bool,
     /// A larger datagram is lost, in either direction.
     pub max_datagram_size: usize,
     /// Set it before the client connects.
@@ -99,7 +97,6 @@ impl Client {
             receives_messages: true,
             drops_replies: false,
             drops_requests: false,
-            drops_alert_channels: false,
             max_datagram_size: usize::MAX,
             mutator: None,
             wifi: WifiLink::new(seed, 0),

@@ -18,8 +18,6 @@ pub struct RecordMutator {
     /// Added to the sequence of each frame.
     pub sequence_offset: u32,
     pub supervision_record_count: usize,
-    /// As version 0.1.0 does.
-    pub omits_supervision_records: bool,
     random: SmallRng,
     /// By key.
     links: BTreeMap<[u8; 16], Link>,
@@ -32,7 +30,6 @@ impl RecordMutator {
             field_probability: 0.0,
             sequence_offset: 0,
             supervision_record_count: 0,
-            omits_supervision_records: false,
             random: SmallRng::seed_from_u64(seed),
             links: BTreeMap::new(),
         }
@@ -52,7 +49,6 @@ impl RecordMutator {
                     let payload = &self.mutate_payload(frame.payload.to_vec());
                     writer.push(&Record::Frame(self.mutate_frame(Frame { payload, ..frame })))
                 }
-                Record::Supervision(_) if self.omits_supervision_records => true,
                 Record::Supervision(body) => self
                     .mutate_supervision_record(SupervisionRecord::parse(body).unwrap())
                     .write_record(&mut writer),

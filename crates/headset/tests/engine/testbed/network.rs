@@ -228,13 +228,6 @@ impl Testbed {
                 {
                     continue;
                 }
-                if let (Host::Client(index), TransportEvent::Message { message, .. }) =
-                    (destination, &event)
-                    && self.clients[index].drops_alert_channels
-                    && let Ok(RelayMessage::AlertChannels(_)) = RelayMessage::decode(message)
-                {
-                    continue;
-                }
                 self.get_machine(destination).unwrap().handle_transport(now, event);
             }
         }

@@ -68,9 +68,9 @@ def run_workload(
             task.result()
 
 
-def record_restore(cluster: Cluster, backup_path: Path, revoked_tokens: list[str]) -> History:
+def record_restore(cluster: Cluster, revoked_tokens: list[str]) -> History:
     """Restore a backup from before each revocation, and then use the revoked credentials."""
-    cluster.retry_ctl("restore", str(backup_path), "--confirm")
+    cluster.retry_ctl("restore", str(cluster.backup_path), "--confirm")
     time.sleep(1)
     clients = Clients(cluster, History())
     clients.revoked_tokens = revoked_tokens
@@ -96,8 +96,8 @@ def record_history(binary: Path, directory: Path, arguments: argparse.Namespace)
         cluster = Cluster(binary, directory / "cluster", cleanup)
         clients = Clients(cluster, history)
         clients.create_users()
-        tokens, backup_path = clients.create_tokens(), directory / "backup"
-        cluster.retry_ctl("backup", f"--output={backup_path}")
+        tokens = clients.create_tokens()
+        cluster.retry_ctl("backup", f"--output={cluster.backup_path}")
         cluster.wait_for_recovery()
         for node in cluster.nodes:
             with stop_nodes([node], "paused"):
@@ -124,7 +124,7 @@ def record_history(binary: Path, directory: Path, arguments: argparse.Namespace)
         history.views = {user: list(views) for user, views in history.views.items()}
         if not history.process_failures:
             headsets[LISTENERS[0]].kill_process()
-            history.after_restore = record_restore(cluster, backup_path, tokens)
+            history.after_restore = record_restore(cluster, tokens)
     return history
 
 

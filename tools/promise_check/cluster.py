@@ -64,6 +64,11 @@ class Node:
                 content[offset + rng.randrange(32)] ^= 1 << rng.randrange(8)
         path.write_bytes(content)
 
+    def restore_disk(self, backup_path: Path) -> None:
+        self.kill_process()
+        command = [*self.entry["command"], f"--restore-disk={backup_path}"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=60)
+
     def restart_process(self, disk_state: str) -> None:
         """Start the node. A `disk_state` of `rebooted`, `stale` or `empty` alters its disk."""
         if disk_state == "rebooted":
@@ -84,7 +89,7 @@ class Node:
 class Cluster:
     def __init__(self, binary: Path, directory: Path, cleanup: contextlib.ExitStack) -> None:
         self.binary, self.directory, self.cleanup = str(binary), directory, cleanup
-        self.file = directory / "cluster.json"
+        self.file, self.backup_path = directory / "cluster.json", directory.with_name("backup")
         command = [self.binary, "dev", f"--data-dir={directory}", "--sites=2", "--control-nodes=5"]
         with directory.with_name("dev.log").open("wb") as log:
             process = cleanup.enter_context(subprocess.Popen(command, stdout=log, stderr=log))

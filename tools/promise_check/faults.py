@@ -181,7 +181,7 @@ class Faults:
                 if is_majority:
                     self.history.majority_outages.append(Interval(state, start, time.time()))
         if is_majority and state in ("empty", "corrupt"):
-            self.confirm_recovery()
+            self.confirm_recovery(needs_backup=node_count == len(nodes))
         self.history.damage_reports += self.remove_damaged_files(damaged_nodes)
 
     def corrupt_some_pages(self) -> None:
@@ -207,8 +207,8 @@ class Faults:
                 path.unlink()
         return reports
 
-    def confirm_recovery(self) -> None:
-        """Check that each control node waits for an operator, and then confirm."""
+    def confirm_recovery(self, needs_backup: bool) -> None:
+        """Check that each control node waits for an operator, and then follow the manual."""
         credentials = self.cluster.controls[0].data_directory.with_name("credentials.json")
         command = ("recover", f"--node-credentials={credentials}")
 
@@ -218,6 +218,17 @@ class Faults:
 
         time.sleep(3)
         wait_until(is_each_node_waiting, "each control node to wait for an operator")
+        if needs_backup:
+            # With no intact control disk, a forced recovery would start from an empty state.
+            status, body = self.cluster.run_ctl(*command, "--confirm")
+            if status == 0 or "--restore-disk" not in str(body):
+                self.history.process_failures.append(
+                    f"expected `recover --confirm` to ask for a backup, got status {status}"
+                )
+            with stop_nodes(self.cluster.controls, "intact"):
+                for node in self.cluster.controls:
+                    node.restore_disk(self.cluster.backup_path)
+            wait_until(is_each_node_waiting, "each restored control node to wait for an operator")
         self.history.majority_outages[-1].end = time.time()
         self.cluster.retry_ctl(*command, "--confirm")
 

@@ -177,6 +177,7 @@ def build_faults(faults: Faults) -> dict[str, Callable[[], None]]:
             for count in (rng.randint(1, 2), rng.randint(3, 4 if state == "empty" else 5))
         },
         "5 of 5 controls and 1 relay stale": partial(faults.fail_controls, 5, "stale"),
+        "5 of 5 controls and 1 relay corrupt": partial(faults.fail_controls, 5, "corrupt"),
         "some pages corrupt": faults.corrupt_some_pages,
         "revoked token": faults.use_revoked_token,
         "all relays paused": faults.repeat_lagging_mute,

@@ -219,13 +219,22 @@ impl Planner<'_> {
             after.push(Membership { channel, listen_only });
         }
         let before = user.map(|user| list_memberships(snapshot, user)).unwrap_or_default();
+        let find_evacuation_site = |membership: &Membership| {
+            let channel = snapshot.find_channel(&membership.channel)?;
+            channel.evacuation.then_some(channel.site)
+        };
+        let listed_sites = Vec::from_iter(after.iter().filter_map(find_evacuation_site).flatten());
         for membership in &before {
+            // A shift's roster does not list evacuation, so only another site's replaces it.
+            let is_protected = find_evacuation_site(membership).is_some_and(|site| {
+                listed_sites.is_empty() || site.is_none_or(|site| listed_sites.contains(&site))
+            });
             let is_replaced = if membership.listen_only {
                 self.roster.sets_listen_channels
             } else {
                 self.roster.sets_talk_channels
             };
-            if !is_replaced && !has_channel(&after, &membership.channel) {
+            if (is_protected || !is_replaced) && !has_channel(&after, &membership.channel) {
                 after.push(membership.clone());
             }
         }

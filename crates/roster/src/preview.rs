@@ -71,6 +71,16 @@ pub struct InvalidRoster {
 }
 
 impl UserChange {
+    /// Returns false for a row that is listed only for its `mismatched_name`.
+    pub fn has_operations(&self) -> bool {
+        let Self { before, after, .. } = self;
+        self.is_new
+            || self.number.is_some()
+            || self.site.is_some()
+            || before.len() != after.len()
+            || before.iter().any(|old| !after.contains(old))
+    }
+
     pub fn describe_name_mismatch(&self) -> Option<String> {
         let Self { row, user, mismatched_name, .. } = self;
         let name = mismatched_name.as_ref()?;

@@ -5,6 +5,7 @@ use std::time::Instant;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use quayvox_roster::*;
+use quayvox_routing::operation::AddChannel;
 use quayvox_routing::{Change, Lineage, Operation, Snapshot};
 use rust_xlsxwriter::Workbook;
 
@@ -206,5 +207,30 @@ fn only_a_row_that_requests_another_change_conflicts_with_a_concurrent_one() {
         let conflicts = plan.remove_concurrent_changes(&roster, &base, &current);
         assert_eq!(Vec::from_iter(conflicts.iter().map(|change| change.row)), conflicting_rows);
         assert_eq!(plan.into_operations().unwrap().len(), operation_count);
+    }
+}
+
+#[test]
+fn only_another_sites_evacuation_channel_replaces_an_evacuation_channel() {
+    let mut operations = vec![Operation::add_site("Vesthavn")];
+    for (name, site) in [("Øst", Some("Østhavn")), ("Vest", Some("Vesthavn")), ("Alle", None)] {
+        let (name, site) = (name.into(), site.map(String::from));
+        operations.push(AddChannel { name, site, evacuation: true, ..Default::default() }.into());
+    }
+    operations.extend(["Øst", "Alle"].map(|name| Operation::join_channel("Anna Bæk", name, true)));
+    let port = apply_operations(&create_port(), operations);
+    for (listen_cell, expected) in [
+        ("", "Alle, Sjak 2, Øst"),
+        ("Sjak 1", "Alle, Sjak 1, Sjak 2, Øst"),
+        ("Alle", "Alle, Sjak 2, Øst"),
+        ("Vest", "Alle, Sjak 2, Vest"),
+    ] {
+        let file = format!("Name;Channel;Listen\nAnna Bæk;Sjak 2;{listen_cell}");
+        let plan = plan_file(&port, file, PlanOptions::default());
+        let applied = apply_operations(&port, plan.into_operations().unwrap());
+        let channels = applied.iter_user_channels(applied.find_user("Anna Bæk").unwrap());
+        let mut names = Vec::from_iter(channels.map(|channel| &*channel.name));
+        names.sort();
+        assert_eq!(names.join(", "), expected);
     }
 }

@@ -14,11 +14,18 @@ const BUCKET_DURATION_S: i64 = 300;
 /// Further access points in one bucket are ignored.
 const MAX_ACCESS_POINT_COUNT: usize = 8192;
 const MAX_RANKED_COUNT: usize = 20;
+/// A link with less loss, contention and congestion makes no frame late.
+const MIN_IMPAIRMENT_PERCENT: f32 = 1.0;
+/// The part of the 60 ms deadline that the network may use.
+const MAX_ROUND_TRIP_MICROS: u32 = 28_000;
 
 /// Sums over reports.
 #[derive(Clone, Copy, Default)]
 struct Totals {
     frames: FrameCounts,
+    /// The late frames of reports whose own link was impaired. A listener on a clean link misses
+    /// frames because of the talker's access point.
+    attributed_late_count: u64,
     report_count: u32,
     /// The report intervals that had a report.
     interval_count: u32,
@@ -32,6 +39,7 @@ struct Totals {
 impl std::ops::AddAssign for Totals {
     fn add_assign(&mut self, other: Self) {
         self.frames += other.frames;
+        self.attributed_late_count += other.attributed_late_count;
         self.report_count += other.report_count;
         if std::mem::replace(&mut self.latest_interval, other.latest_interval)
             != other.latest_interval
@@ -72,8 +80,12 @@ impl AccessPointHistory {
             statistics.uplink_loss_percent.max(statistics.downlink_loss_percent),
             100.0 * f32::from(statistics.has_power_save),
         ];
+        let frames = FrameCounts::from_statistics(statistics);
+        let is_impaired = percents.iter().any(|percent| *percent >= MIN_IMPAIRMENT_PERCENT)
+            || statistics.round_trip_micros > MAX_ROUND_TRIP_MICROS;
         *bucket.entry(key).or_default() += Totals {
-            frames: FrameCounts::from_statistics(statistics),
+            frames,
+            attributed_late_count: if is_impaired { frames.expected - frames.on_time } else { 0 },
             report_count: 1,
             interval_count: 1,
             latest_interval: time.as_second() / REPORT_INTERVAL_S,
@@ -84,7 +96,8 @@ impl AccessPointHistory {
         };
     }
 
-    /// Returns the worst first: by late speech, then congestion, contention and loss.
+    /// Returns the worst first: by the greatest of loss, congestion and attributed late speech, then by
+    /// contention and all late speech.
     pub fn rank_access_points(
         &self,
         topology: &Topology,
@@ -100,7 +113,9 @@ impl AccessPointHistory {
             let report_count = f64::from(totals.report_count);
             let [contended_percent, congested_percent, loss_percent, power_save_percent] =
                 totals.percents.map(|sum| f64::from(sum) / report_count);
-            Some(AccessPointQuality {
+            let attributed_percent =
+                100.0 * totals.attributed_late_count as f64 / totals.frames.expected.max(1) as f64;
+            let row = AccessPointQuality {
                 bssid: format_bssid(bssid),
                 site: topology.sites.get(&site)?.name.to_string(),
                 headset_count: report_count / f64::from(totals.interval_count.max(1)),
@@ -112,16 +127,14 @@ impl AccessPointHistory {
                 loss_percent,
                 signal_dbm: totals.signal_sum_dbm.checked_div(totals.signal_count.into()),
                 power_save_percent,
-            })
-        }));
-        rows.sort_by_key(|row| {
-            let late_percent = 100.0 - row.on_time_percent.unwrap_or(100.0);
+            };
+            let severity = attributed_percent.max(loss_percent).max(congested_percent);
             let percents =
-                [late_percent, row.congested_percent, row.contended_percent, row.loss_percent];
-            // Rounded, so that one late frame does not outrank a congested cell.
-            std::cmp::Reverse(percents.map(|percent| (percent * 10.0).round() as u32))
-        });
-        rows.truncate(MAX_RANKED_COUNT);
-        rows
+                [severity, contended_percent, 100.0 - row.on_time_percent.unwrap_or(100.0)];
+            // Rounded, so that one lost datagram does not outrank a contended cell.
+            Some((percents.map(|percent| (percent * 10.0).round() as u32), row))
+        }));
+        rows.sort_by_key(|(percents, _)| std::cmp::Reverse(*percents));
+        rows.into_iter().take(MAX_RANKED_COUNT).map(|(_, row)| row).collect()
     }
 }

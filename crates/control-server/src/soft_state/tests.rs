@@ -132,8 +132,8 @@ fn ranks_access_points_and_separates_congestion_from_loss() {
         |window_s| soft.access_points.rank_access_points(topology, fixture.wall_time, window_s);
     let orders = [600, 7200]
         .map(|window_s| String::from_iter(rank(window_s).iter().map(|row| &row.bssid[16..])));
-    assert_eq!(orders, ["432", "1432"]);
-    let [lossy, congested, _] = &rank(600)[..] else { unreachable!() };
+    assert_eq!(orders, ["342", "3412"]);
+    let [congested, lossy, _] = &rank(600)[..] else { unreachable!() };
     assert_eq!(
         (lossy.headset_count, lossy.on_time_percent, lossy.signal_dbm),
         (2.0, Some(95.0), Some(-80))
@@ -142,6 +142,28 @@ fn ranks_access_points_and_separates_congestion_from_loss() {
         .map(|row| [row.loss_percent, row.congested_percent, row.power_save_percent]);
     assert_eq!(causes, [[10.0, 0.0, 50.0], [0.0, 40.0, 0.0]]);
     assert_eq!(soft.collect_presence()[0].2, 64);
+}
+
+#[test]
+fn a_talkers_lossy_access_point_outranks_those_of_its_listeners() {
+    let mut fixture = Fixture::new();
+    // 1 is clean, 2 delays its own listener, and 3 has only the talker.
+    for (bssid, played_frame_count, missed_count, round_trip_micros, uplink_loss_percent) in
+        [(1, 500, 500, 2000, 0.0), (2, 900, 100, 80_000, 0.0), (3, 0, 0, 2000, 40.0)]
+    {
+        let statistics = Some(ListenerStatistics {
+            played_frame_count,
+            missed_frame_count: Some(missed_count),
+            round_trip_micros,
+            uplink_loss_percent,
+            access_point: Some(AccessPoint { bssid, signal_dbm: None }),
+            ..Default::default()
+        });
+        fixture.send_report(1, SessionReport { statistics, ..build_report(1) });
+    }
+    let (soft, topology) = (&fixture.state.soft, &fixture.state.replicated.snapshot.topology);
+    let rows = soft.access_points.rank_access_points(topology, fixture.wall_time, 600);
+    assert_eq!(String::from_iter(rows.iter().map(|row| &row.bssid[16..])), "321");
 }
 
 #[test]

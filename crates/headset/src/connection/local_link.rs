@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator, LossEstimator};
+use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator};
 use quayvox_protocol::datagram::{FRAME_DURATION, Opened, Pong, Record, RepairPolicy};
 use quayvox_protocol::time::LocalTime;
 use rand::RngExt;
@@ -11,6 +11,7 @@ use rand::rngs::SmallRng;
 use super::path::{PING_INTERVAL, PROBE_INTERVAL, Path};
 use super::session::{RelaySession, SUSPICION_TIMEOUT};
 use crate::repair::{CongestionLevel, LineUse, Observation, RepairController};
+use crate::reported_loss::ReportedLoss;
 use crate::{LinkQuality, RepairConfig};
 
 /// For an overloaded relay, and on a lossy link once the budget has run out.
@@ -25,7 +26,7 @@ const KEEP_ALIVE_MILLIS: u8 = 84;
 pub(crate) struct LocalLink {
     pub estimator: LinkEstimator,
     /// All uplink and downlink loss, for reports. `estimator` has only what repair can reduce.
-    total_losses: [LossEstimator; 2],
+    total_losses: [ReportedLoss; 2],
     pub controller: RepairController,
     /// The radio dozes when it is idle.
     pub has_power_save: bool,
@@ -136,8 +137,8 @@ impl LocalLink {
             path.downlink_loss.discard_unconfirmed();
             return;
         }
-        self.total_losses[0].record_counts(uplink);
-        self.total_losses[1].record_counts(downlink);
+        self.total_losses[0].record_counts(now, uplink);
+        self.total_losses[1].record_counts(now, downlink);
         // The plan must not answer a queue's drops or a long outage with more datagrams.
         let is_unrepairable = !path.is_live(now)
             || self.estimator.has_recent_queue(now)

@@ -54,4 +54,7 @@ pub struct RelayStatus {
     pub primary_listener_count: usize,
     pub control_connection_count: usize,
     pub trunk_connection_count: usize,
+    /// The headsets of this site that went silent together, and have not returned.
+    #[serde(default)]
+    pub lost_headset_count: u32,
 }

@@ -16,6 +16,7 @@ mod races;
 mod relay_load;
 mod repair;
 mod safety;
+mod status;
 mod stored_view;
 mod supervision;
 mod talk;

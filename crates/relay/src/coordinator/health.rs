@@ -14,8 +14,10 @@ pub(super) struct HealthSample {
     pub has_found_disk_damage: bool,
     pub heard_control_nodes: Vec<u32>,
     pub gateway_certificate_hashes: Vec<bytes::Bytes>,
+    pub has_reachable_headsets: bool,
+    /// Omits the headsets that return to another site's relays, as those in a fallback do.
     pub reachable_headset_count: u32,
-    /// Connected headsets that have stopped sending. One that shuts down closes its connection.
+    /// Likewise, connected headsets that have stopped sending. One that shuts down closes its connection.
     pub silent_headset_count: u32,
     pub unreachable_sites: Vec<u32>,
     pub unreachable_site_relays: Vec<u32>,
@@ -80,17 +82,17 @@ impl HealthDetector {
             has_found_disk_damage: sample.has_found_disk_damage,
             heard_control_nodes: sample.heard_control_nodes,
             gateway_certificate_hashes: sample.gateway_certificate_hashes,
-            has_reachable_headsets: reachable_count > 0,
-            has_had_headsets: self.health.has_had_headsets || reachable_count > 0,
+            has_reachable_headsets: sample.has_reachable_headsets,
+            has_had_headsets: self.health.has_had_headsets || sample.has_reachable_headsets,
             lost_headset_count: self.outage.map_or(0, |outage| outage.silent_count),
             // A worker with no headsets stops reporting.
             wakes_late: !self.late_workers.filter_ids(sample.late_workers).is_empty()
-                && reachable_count > 0,
+                && sample.has_reachable_headsets,
             is_overloaded: !self
                 .overloaded_workers
                 .filter_ids(sample.overloaded_workers)
                 .is_empty()
-                && reachable_count > 0,
+                && sample.has_reachable_headsets,
             limited_sites: self.limited_sites.filter_ids(sample.limited_sites),
             full_sites: self.full_sites.filter_ids(sample.full_sites),
             bypassed_relays: self.bypassed_relays.filter_ids(sample.bypassed_relays),

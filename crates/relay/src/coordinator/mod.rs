@@ -183,6 +183,7 @@ impl Coordinator {
                 .count(),
             control_connection_count: self.controls.iter_connections().count(),
             trunk_connection_count: self.peers.by_connection.len(),
+            lost_headset_count: self.reports.health.get_health().lost_headset_count,
         }
     }
 

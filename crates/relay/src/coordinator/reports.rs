@@ -25,7 +25,7 @@ const BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(2);
 pub(super) struct Reports {
     changed_sessions: BTreeSet<(UserId, HeadsetId)>,
     next_status_at: LocalTime,
-    health: HealthDetector,
+    pub health: HealthDetector,
     pub wall_clock_ms: Option<i64>,
     pub gateway_certificate_hashes: Vec<bytes::Bytes>,
     /// By worker index.
@@ -108,15 +108,25 @@ impl Coordinator {
 
     fn sample_health(&self, now: LocalTime) -> HealthSample {
         let sessions = &self.sessions.by_connection;
-        let reachable_count =
-            sessions.values().filter(|session| session.state.is_reachable).count();
+        let topology = self.snapshot.as_ref().map(|snapshot| &snapshot.topology);
+        let is_fallback = |site| {
+            Some(site) != self.peers.own_site
+                && topology.is_some_and(|topology| topology.iter_site_relays(site).next().is_some())
+        };
+        let (mut reachable_headset_count, mut silent_headset_count) = (0, 0);
+        for session in sessions.values().filter(|own| !(own.is_discovery || is_fallback(own.site)))
+        {
+            reachable_headset_count += u32::from(session.state.is_reachable);
+            silent_headset_count += u32::from(!session.state.is_reachable);
+        }
         HealthSample {
             is_disk_failing: self.replica.store.has_failed(),
             gateway_certificate_hashes: self.reports.gateway_certificate_hashes.clone(),
             has_found_disk_damage: self.has_disk_damage_to_report(),
             heard_control_nodes: self.controls.iter_heard_nodes(now).map(|node| node.0).collect(),
-            reachable_headset_count: reachable_count as u32,
-            silent_headset_count: (sessions.len() - reachable_count) as u32,
+            has_reachable_headsets: sessions.values().any(|session| session.state.is_reachable),
+            reachable_headset_count,
+            silent_headset_count,
             late_workers: self.reports.list_workers(|traffic| traffic.wakes_late),
             overloaded_workers: self.reports.list_workers(|traffic| traffic.is_overloaded),
             limited_sites: self.reports.list_line_sites(LineLevel::Limited),

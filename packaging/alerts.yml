@@ -2,6 +2,12 @@
 groups:
   - name: quayvox
     rules:
+      - alert: QuayvoxEmergency
+        expr: max by (kind, subject) (quayvox_problem{kind=~"emergency_.*"})
+        for: 0m
+        labels: { severity: critical }
+        annotations:
+          summary: "No one is handling an emergency at {{ $labels.subject }} ({{ $labels.kind }}). Run `quayvox ctl alert list`."
       - alert: QuayvoxSpeechInterrupted
         expr: max by (kind, subject) (quayvox_problem{kind=~"site_unreachable|headsets_unreachable|sites_disconnected|trunk_down"})
         for: 30s
@@ -35,7 +41,7 @@ groups:
         expr: |
           max by (kind, subject, severity) (quayvox_problem{
             kind!~"site_unreachable|headsets_unreachable|sites_disconnected|trunk_down|no_redundancy",
-            kind!~"line_.*|node_unreachable|recorder_disk_.*"})
+            kind!~"emergency_.*|line_.*|node_unreachable|recorder_disk_.*"})
         for: 1m
         annotations:
           summary: "{{ $labels.subject }} has the problem {{ $labels.kind }}. Run `quayvox ctl status`."

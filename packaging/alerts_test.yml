@@ -2,6 +2,19 @@
 rule_files: [alerts.yml]
 evaluation_interval: 15s
 tests:
+  - name: an emergency that no one hears is critical at once
+    interval: 15s
+    input_series:
+      - series: quayvox_problem{instance="a",kind="emergency_unheard",severity="critical",subject="North"}
+        values: 1x8
+    alert_rule_test:
+      - eval_time: 15s
+        alertname: QuayvoxEmergency
+        exp_alerts:
+          - exp_labels: { severity: critical, kind: emergency_unheard, subject: North }
+            exp_annotations: { summary: "No one is handling an emergency at North (emergency_unheard). Run `quayvox ctl alert list`." }
+      - { eval_time: 2m, alertname: QuayvoxProblem, exp_alerts: [] }
+
   - name: blocked headsets and trunks are critical, once for all control nodes
     interval: 15s
     input_series:

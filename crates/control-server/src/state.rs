@@ -1,6 +1,7 @@
 //! Everything that a control node knows at one instant, and its summary as a status.
 
 mod certificate_problems;
+mod emergency_problems;
 mod problems;
 #[cfg(test)]
 mod tests;

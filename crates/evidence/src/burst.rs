@@ -34,6 +34,8 @@ pub struct Burst<'a> {
     /// Converts `FrameRun::delay_ms` to such a sum.
     delay_offset_ms: Option<i64>,
     digests: BTreeMap<u32, u32>,
+    /// The indexes of the frames that have a stored payload, even if the query has omitted it.
+    audio_indexes: BTreeSet<u32>,
     /// The payload of each stored frame, by index. It is empty if the channel was not recorded.
     pub payloads: BTreeMap<u32, &'a [u8]>,
     /// Two recorders hold different payloads for one frame.
@@ -93,6 +95,7 @@ impl<'a> Burst<'a> {
             delays: Vec::new(),
             delay_offset_ms: None,
             digests: BTreeMap::new(),
+            audio_indexes: BTreeSet::new(),
             payloads: BTreeMap::new(),
             has_conflict: false,
             receipts: BTreeMap::new(),
@@ -127,7 +130,9 @@ impl<'a> Burst<'a> {
                 for ((index, digest), _) in digests.filter(|(_, size)| **size > 0) {
                     self.has_conflict |= self.digests.entry(index).or_insert(*digest) != digest;
                 }
-                self.has_audio |= run.sizes.iter().any(|size| *size > 0);
+                let sizes = (first_index..).zip(&run.sizes).filter(|(_, size)| **size > 0);
+                self.audio_indexes.extend(sizes.map(|(index, _)| index));
+                self.has_audio = !self.audio_indexes.is_empty();
                 for (index, (_, payload)) in (first_index..).zip(run.iter_frames()) {
                     let stored = self.payloads.entry(index).or_default();
                     if stored.is_empty() {
@@ -226,6 +231,12 @@ impl<'a> Burst<'a> {
         let starts = [0].into_iter().chain(self.payloads.keys().map(|index| index + 1));
         let ends = self.payloads.keys().copied().chain([self.frame_count]);
         starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect()
+    }
+
+    /// Yields the interval of each frame that is stored without its payload.
+    pub fn iter_stamp_only_intervals(&self) -> impl Iterator<Item = Interval> {
+        let indexes = self.payloads.keys().filter(|index| !self.audio_indexes.contains(index));
+        indexes.map(|index| self.get_time_ms(*index)).map(|time_ms| time_ms..time_ms + FRAME_MS)
     }
 
     /// Returns the users that have a receipt, which can include the talker.

@@ -215,7 +215,10 @@ impl Headset {
         if let Some(settings) = &mut self.lock.pending_settings {
             settings.alert_sender = Some(self.emergencies.get_user());
         }
-        self.emergencies.raise_alert(now, self.rng.random(), self.connections.get_site());
+        let view = self.views.applied.clone().or_else(|| decode_view(&self.store).map(Into::into));
+        let view = view.filter(|view| view.user.id == self.emergencies.get_user());
+        let channels = view.as_ref().map_or(&[][..], |view| &view.user.channels);
+        self.emergencies.raise_alert(now, self.rng.random(), self.connections.get_site(), channels);
         self.offer_alerts(now);
         self.record_activity(now);
         if self.config.has_emergency_voice {
@@ -446,11 +449,12 @@ impl Headset {
         self.update_routes(now);
     }
 
-    /// Stops the current alarms, other than emergency alerts, from repeating.
+    /// Stops the current alarms from repeating; an emergency's siren only if the relays reject this headset.
     pub fn acknowledge_alarms(&mut self) {
         self.lone_worker.record_acknowledgement(self.listener.input_at);
         self.update_lone_worker(self.listener.input_at);
         self.call.stop_ringing();
+        self.silence_siren_if_rejected(self.listener.input_at);
         self.alarms.acknowledge_all();
         self.presence.dropped_members.clear();
         self.supervision.acknowledge_alarms();

@@ -429,6 +429,7 @@ impl Headset {
         if has_sent {
             self.probe_messages(now);
         }
+        self.update_unheard_alarm(now);
         if let Some(alerts) = self.emergencies.poll_write(now) {
             let ended = self.emergencies.collect_ended_ids();
             self.store.edit_record(|record| (record.alerts, record.ended_alerts) = (alerts, ended));
@@ -452,10 +453,5 @@ impl Headset {
             self.update_routes(now);
         }
         self.offer_alerts(now);
-    }
-
-    fn update_siren(&mut self, now: LocalTime) {
-        let has_open_alert = self.emergencies.iter_open().next().is_some();
-        self.alarms.set_active(now, Cue::Emergency, has_open_alert, &mut self.outputs);
     }
 }

@@ -1,6 +1,6 @@
 //! Who gets an emergency alert.
 
-use crate::{Channel, SiteId, Snapshot, User, UserId, UserKind};
+use crate::{Channel, ChannelId, SiteId, Snapshot, User, UserId, UserKind};
 
 /// A larger channel is never a crew.
 const MAX_CREW_SIZE: usize = 64;
@@ -11,6 +11,15 @@ impl Snapshot {
     /// several crews share it. Priority channels never count, and browsers do not affect the choice.
     /// A user may appear more than once.
     pub fn collect_crew(&self, sender: UserId) -> Vec<UserId> {
+        self.collect_crew_or_former(sender, &[])
+    }
+
+    /// Like `collect_crew`, but chooses among `former_channels` if `sender` has been removed.
+    pub fn collect_crew_or_former(
+        &self,
+        sender: UserId,
+        former_channels: &[ChannelId],
+    ) -> Vec<UserId> {
         let is_person = |id: &&UserId| self.users[*id].kind != UserKind::Browser;
         let count_members = |channel: &Channel| {
             channel.listeners.iter().filter(is_person).take(MAX_CREW_SIZE + 1).count()
@@ -20,9 +29,9 @@ impl Snapshot {
             let has_dispatcher = channel.speakers.keys().filter(is_person).any(is_dispatcher);
             (!channel.safety_critical).then_some((has_dispatcher, count_members(channel)))
         };
-        let channels =
-            self.users.get(&sender).into_iter().flat_map(|user| self.iter_user_channels(user));
-        let candidates: Vec<_> = channels
+        let ids = self.users.get(&sender).map_or(former_channels, |user| &user.channels);
+        let candidates: Vec<_> = (ids.iter().filter(|id| id.is_named()))
+            .filter_map(|id| self.channels.get(id))
             .filter(|channel| !channel.priority && count_members(channel) <= MAX_CREW_SIZE)
             .map(|channel| (compute_rank(channel), channel))
             .collect();

@@ -27,12 +27,16 @@ impl ChannelId {
 
 impl Snapshot {
     /// Adds the alert channel of `sender`, on which `sender` and the dispatchers among `members`
-    /// speak. Like `override_rights`, it makes the snapshot fit only for forwarding.
+    /// speak. It is recorded if any channel of `sender` is, and outlasts the removal of `sender`.
+    /// Like `override_rights`, it makes the snapshot fit only for forwarding.
     pub fn add_alert_channel(&mut self, sender: UserId, members: &BTreeSet<UserId>) {
-        let Some(sender_name) = self.users.get(&sender).map(|user| &user.name) else { return };
-        let id = ChannelId::from_alert_sender(sender);
-        let name = format!("emergency of {sender_name}").into();
-        let mut slice = ChannelSlice { id, name, priority: true, ..ChannelSlice::default() };
+        let (id, user) = (ChannelId::from_alert_sender(sender), self.users.get(&sender));
+        let name =
+            format!("emergency of {}", user.map_or("a removed user", |user| &user.name)).into();
+        let recorded =
+            user.is_some_and(|user| self.iter_user_channels(user).any(|channel| channel.recorded));
+        let mut slice =
+            ChannelSlice { id, name, priority: true, recorded, ..ChannelSlice::default() };
         let mut listeners = imbl::OrdSet::new();
         for member in members {
             let Some(user) = self.users.get_mut(member).map(Arc::make_mut) else { continue };

@@ -118,6 +118,11 @@ pub struct Alert {
     pub acknowledged_at: Option<Timestamp>,
     /// The audit log has this state. That needs a control majority.
     pub logged: bool,
+    /// `raised_at` and `acknowledged_at` may still move earlier, because the alert may have waited out
+    /// an outage. It is false from 30 s after the logged acknowledgement; only the return of a sender or
+    /// a relay that is cut off then corrects them.
+    #[serde(default)]
+    pub provisional: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]

@@ -82,6 +82,10 @@ pub enum Severity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
+    /// An emergency is open, and no headset of its dispatchers or its crew is online.
+    EmergencyUnheard,
+    /// An emergency has been open for 30 s.
+    EmergencyUnacknowledged,
     /// No relay of the site is reachable.
     SiteUnreachable,
     /// Most of the site's headsets went silent together, and have not returned.
@@ -150,7 +154,9 @@ pub enum ProblemKind {
 impl ProblemKind {
     fn get_severity(self) -> Severity {
         match self {
-            Self::SiteUnreachable
+            Self::EmergencyUnheard
+            | Self::EmergencyUnacknowledged
+            | Self::SiteUnreachable
             | Self::HeadsetsUnreachable
             | Self::SitesDisconnected
             | Self::TrunkDown

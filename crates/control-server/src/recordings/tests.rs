@@ -342,3 +342,42 @@ fn a_listener_has_the_name_of_each_time() {
     let incident = Incident { state: state.into(), history, answers, interval, utc_offset };
     assert_eq!([2500, 4000].map(|time_ms| incident.get_user_name(user, time_ms)), ["Anna", "Bo"]);
 }
+
+#[test]
+fn emergency_speech_that_is_stored_without_audio_is_a_hole_in_a_recorded_crew() {
+    let mut state = NodeState::default();
+    let operations = json!([
+        {"op": "add_channel", "name": "Crane", "recorded": true},
+        {"op": "add_user", "name": "Anna"},
+        {"op": "join", "user": "Anna", "channel": "Crane"},
+    ]);
+    apply_operations(&mut state, 1000, operations);
+    let Revision { lineage, version } = state.snapshot.revision;
+    let anna = state.snapshot.find_user("Anna").unwrap().id;
+    let channel = quayvox_routing::ChannelId::from_alert_sender(anna).0;
+    let source =
+        Source { talker: anna.0, stream: 1, channel, lineage: lineage.0, grant: version.0 };
+    let (first, mut runs) = (
+        Span { source, frame_count: 1, time_ms: 11_000, ..Span::default() },
+        RunBuilder::default(),
+    );
+    for index in 0..10 {
+        let span = Span { is_last: index == 9, ..first.get_frame(index) };
+        runs.push_frame(span, if index < 6 { &[] } else { &[1] });
+    }
+    let interval = 10_000..12_000;
+    let history = RouteHistory::from_audit_log(&state, "Crane", &interval);
+    let evidence = Evidence { runs: runs.take_runs(), ..Evidence::default() };
+    let (answers, utc_offset) = (Answers { evidence, ..Answers::default() }, jiff::tz::Offset::UTC);
+    let incident = Incident { state: state.into(), history, answers, interval, utc_offset };
+    let bursts = incident.collect_bursts();
+    assert_eq!(bursts[0].payloads[&6], [1]);
+    let [hole] = &incident.build_timeline(&bursts, true).events[..] else {
+        panic!("expected one hole")
+    };
+    assert_eq!(hole.text, "The recording lacks emergency speech of Anna's headset.");
+    assert_eq!(
+        [hole.time, hole.until.unwrap()].map(|time| time.as_millisecond()),
+        [11_000, 11_120]
+    );
+}

@@ -365,7 +365,25 @@ impl Incident {
                 format!("{text}{outage}."),
             ))
         };
-        holes.chain(head).chain(pauses).chain(steps).chain(tail).filter_map(describe_hole).collect()
+        let holes = holes.chain(head).chain(pauses).chain(steps).chain(tail);
+        let unrecorded = self.collect_unrecorded_emergency(burst).into_iter().map(|interval| {
+            (interval, format!("The recording lacks emergency speech of {talker}'s headset"))
+        });
+        holes.chain(unrecorded).filter_map(describe_hole).collect()
+    }
+
+    /// Returns when the channel was recorded, but relays stored only the stamps of an emergency's
+    /// `burst`: they lagged behind the routes, or were of a release that recorded no emergency.
+    fn collect_unrecorded_emergency(&self, burst: &Burst) -> Vec<Interval> {
+        if !get_route(burst).channel.is_alert() {
+            return Vec::new();
+        }
+        let epochs = self.iter_reached_epochs(burst, burst.get_interval());
+        let recorded = Vec::from_iter(epochs.filter(|epoch| epoch.is_recorded()));
+        let frames = burst.iter_stamp_only_intervals().flat_map(|frame| {
+            recorded.iter().filter_map(move |epoch| intersect_intervals(&frame, &epoch.interval))
+        });
+        merge_intervals(frames)
     }
 
     fn describe_burst(&self, burst: &Burst, narrator: &Narrator) -> Option<TimelineEvent> {
@@ -382,10 +400,7 @@ impl Incident {
             .map(|user| narrator.describe_listener(burst, user, get_name(user)));
         let origin =
             match (route.channel.get_alert_sender(), epoch.snapshot.channels.get(&route.channel)) {
-                (Some(sender), _) => format!(
-                    ", in the emergency of {}. Emergency speech is not recorded",
-                    get_name(sender)
-                ),
+                (Some(sender), _) => format!(", in the emergency of {}", get_name(sender)),
                 (_, origin) if origin != epoch.channel.as_ref() => {
                     format!(", patched from {}", origin?.name)
                 }
@@ -504,12 +519,7 @@ impl Incident {
                     None => {}
                 }
             }
-            add_event(
-                Kind::Emergency,
-                raised_at_ms..end_ms,
-                sender.0,
-                text + " Its speech is not recorded.",
-            );
+            add_event(Kind::Emergency, raised_at_ms..end_ms, sender.0, text);
         }
         events
     }

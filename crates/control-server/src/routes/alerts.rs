@@ -12,6 +12,8 @@ use crate::handle::Input;
 
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1200);
 const DEFAULT_LIST_WINDOW: Duration = Duration::from_mins(10);
+/// Exceeds the time after which a restarted relay adds its downtime to an alert's age.
+const CORRECTION_WINDOW_MS: i64 = 30_000;
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(list_alerts)).routes(routes!(acknowledge_alert))
@@ -25,6 +27,7 @@ pub(super) fn collect_records(state: &NodeState, since: Option<Timestamp>) -> Ve
 /// Returns the alerts that are open, or were acknowledged after `since`; oldest first.
 pub fn collect_alerts(state: &NodeState, since: Option<Timestamp>) -> Vec<Alert> {
     let convert_time = |time_ms| Timestamp::from_millisecond(time_ms).unwrap_or_default();
+    let settled_before_ms = state.clock.get_time().as_millisecond() - CORRECTION_WINDOW_MS;
     let describe_record = |record: &AlertRecord| {
         let (alert, user) = (&record.alert, UserId(record.alert.id.user));
         let sender = state.snapshot.users.get(&user).filter(|_| alert.is_open());
@@ -43,6 +46,10 @@ pub fn collect_alerts(state: &NodeState, since: Option<Timestamp>) -> Vec<Alert>
             acknowledged_by: alert.acknowledged_by.clone(),
             acknowledged_at: record.get_acknowledgement_time_ms().map(convert_time),
             logged: alert.is_logged,
+            provisional: !alert.is_logged
+                || record
+                    .get_acknowledgement_time_ms()
+                    .is_none_or(|time_ms| time_ms > settled_before_ms),
         }
     };
     collect_records(state, since).into_iter().map(describe_record).collect()
@@ -80,7 +87,7 @@ async fn acknowledge_alert(
     let home_site = state.snapshot.users.get(&sender).and_then(|user| user.site);
     let current_sites = state.soft.iter_sessions(sender).map(|session| session.site);
     if !current_sites
-        .chain([SiteId(alert.site)])
+        .chain(alert.iter_sites())
         .chain(home_site)
         .any(|site| caller.may_change_site(site))
     {

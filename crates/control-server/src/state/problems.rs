@@ -47,6 +47,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
         problems.push(Problem::new(Kind::NoHeadsets, "cluster", message.into()));
     }
     check_supervision(state, &mut problems);
+    super::emergency_problems::check_emergencies(state, &mut problems);
     let losses = Vec::from_iter(state.iter_recent_losses(state.clock.get_time().as_millisecond()));
     if !losses.is_empty() {
         let message = format!(

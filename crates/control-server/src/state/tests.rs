@@ -2,12 +2,13 @@ use std::time::Instant;
 
 use jiff::Timestamp;
 use quayvox_api::types::{NodeHealth, ProblemKind as Kind};
-use quayvox_protocol::access::ListenerStatistics;
+use quayvox_control::AlertRecord;
+use quayvox_protocol::access::{Alert, AlertId, ListenerStatistics};
 use quayvox_protocol::distribution::{
     RelayHealth, RelayReport, RelayToControl, SessionReport, SessionReports,
 };
 use quayvox_routing::operation::{AddChannel, AddNode};
-use quayvox_routing::{Lineage, NodeId, Operation, Snapshot};
+use quayvox_routing::{Change, Lineage, NodeId, Operation, Snapshot};
 
 use super::NodeState;
 
@@ -154,4 +155,43 @@ fn stalled_node_is_degraded_and_a_problem() {
     state.status.stalled_nodes = vec![NodeId(1)];
     assert_problems(&state, &[(Kind::NodeStalled, "relay-1")]);
     assert_eq!(state.build_status().nodes[0].health, NodeHealth::Degraded);
+}
+
+#[test]
+fn an_emergency_is_a_problem_if_no_recipient_is_online_or_none_acknowledges_it() {
+    let mut state = create_state();
+    let operations = serde_json::json!([
+        {"op": "add_channel", "name": "Gang"},
+        {"op": "add_user", "name": "Anna", "site": "North"},
+        {"op": "add_user", "name": "Ben", "site": "North"},
+        {"op": "add_user", "name": "Nora", "site": "North", "dispatcher": true},
+        {"op": "add_user", "name": "Sven", "site": "South", "dispatcher": true},
+        {"op": "join", "user": "Anna", "channel": "Gang"},
+        {"op": "join", "user": "Ben", "channel": "Gang"},
+    ]);
+    let change = Change { operations: serde_json::from_value(operations).unwrap() };
+    state.replicated.snapshot = state.snapshot.apply_change(&change).unwrap().snapshot;
+    let site = state.snapshot.topology.nodes[&NodeId(1)].site.0;
+    let find_id = |state: &NodeState, name| state.snapshot.find_user(name).unwrap().id.0;
+    let id = AlertId { user: find_id(&state, "Anna"), nonce: 1 };
+    for (online_name, age_ms, acknowledged_by, expected) in [
+        ("Sven", 0, None, &[(Kind::EmergencyUnheard, "North")][..]),
+        ("Ben", 0, None, &[]),
+        ("Nora", 0, None, &[]),
+        ("Nora", 31_000, None, &[(Kind::EmergencyUnacknowledged, "North")]),
+        ("Sven", 31_000, Some("Nora".into()), &[]),
+    ] {
+        let alert = Alert { id, site, age_ms, acknowledged_by, ..Alert::default() };
+        let is_open = alert.is_open();
+        let record = AlertRecord::new(state.clock.get_time().as_millisecond(), alert);
+        state.replicated.alerts = [record].iter().collect();
+        let report =
+            SessionReport { site, is_attached: true, is_reachable: true, ..Default::default() };
+        let sessions = ["Anna", online_name]
+            .map(|name| SessionReport { user: find_id(&state, name), ..report });
+        let reports = SessionReports { is_complete: true, sessions: sessions.into(), stored: None };
+        send_message(&mut state, 1, RelayToControl::Sessions(reports));
+        assert_problems(&state, expected);
+        assert_eq!(state.list_alerts()[0].provisional, is_open);
+    }
 }

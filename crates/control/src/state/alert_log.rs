@@ -56,7 +56,7 @@ impl AlertRecord {
             is_logged: false,
             raised_at_ms: None,
             is_age_measured: false,
-            later_sites: Vec::new(),
+            sender_channels: Vec::new(),
             ..alert
         };
         Self { raised_at_ms, alert, is_correction: false, channels: None }

@@ -8,7 +8,7 @@ use quayvox_protocol::access::{
     compute_open_alert_limit,
 };
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{SiteId, UserId};
+use quayvox_routing::{ChannelId, SiteId, UserId};
 
 /// The interval doubles from this value. Early repeats expose a lost packet to the transport's loss
 /// detection sooner than its own timeout does.
@@ -18,6 +18,8 @@ const MAX_URGENT_OFFER_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(10);
 /// A press that follows another sooner is deferred, and shares its id with any further ones.
 const MIN_PRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// Exceeds the time for which a relay waits for the routes that give the crew.
+const UNHEARD_TIMEOUT: Duration = Duration::from_millis(700);
 const ENDED_HISTORY_LENGTH: usize = 1024;
 const STORED_ENDED_COUNT: usize = 64;
 
@@ -74,6 +76,8 @@ pub(crate) struct Emergencies {
     /// When the voice of each sender's acknowledged alerts ends.
     voice_deadlines: BTreeMap<UserId, LocalTime>,
     next_offer_at: Option<LocalTime>,
+    /// Set while the user has an open alert that reaches no other headset.
+    unheard_since: Option<LocalTime>,
     has_unstored_change: bool,
 }
 
@@ -96,6 +100,7 @@ impl Emergencies {
             // Without a relay, only this timer stores the age of an undelivered alert.
             next_offer_at: (stored.iter().any(|stored| stored.alert.is_open()))
                 .then(|| now + MAX_URGENT_OFFER_INTERVAL),
+            unheard_since: None,
             has_unstored_change: false,
         }
     }
@@ -125,6 +130,20 @@ impl Emergencies {
     pub fn iter_open(&self) -> impl Iterator<Item = &HeldAlert> {
         let entries = self.entries.values().filter(|entry| entry.is_confirmed);
         entries.map(|entry| &entry.alert).filter(|alert| alert.is_open())
+    }
+
+    /// Ends the siren, until a relay reports the alert again.
+    pub fn clear_confirmations(&mut self) {
+        self.entries.values_mut().for_each(|entry| entry.is_confirmed = false);
+    }
+
+    /// `has_listeners` is the primary's report on the user's emergency channel. Returns whether the
+    /// user's open alert has had none for `UNHEARD_TIMEOUT`. Its offers cause a call each second.
+    pub fn track_listeners(&mut self, now: LocalTime, has_listeners: bool) -> bool {
+        let is_unheard =
+            !has_listeners && self.iter_open().any(|alert| alert.id.user == self.user.0);
+        self.unheard_since = is_unheard.then(|| self.unheard_since.unwrap_or(now));
+        self.unheard_since.is_some_and(|time| now - time >= UNHEARD_TIMEOUT)
     }
 
     /// Returns when this headset got the latest open alert of `sender`.
@@ -207,10 +226,23 @@ impl Emergencies {
         self.voice_deadlines.extract_if(.., |_, deadline| *deadline <= now).count() > 0
     }
 
-    pub fn raise_alert(&mut self, now: LocalTime, nonce: u64, site: SiteId) {
+    pub fn raise_alert(
+        &mut self,
+        now: LocalTime,
+        nonce: u64,
+        site: SiteId,
+        channels: &[ChannelId],
+    ) {
         if self.deferred_id.is_none() {
             let id = AlertId { user: self.user.0, nonce };
-            let alert = Alert { id, site: site.0, is_age_measured: true, ..Alert::default() };
+            let sender_channels = channels.iter().map(|id| id.0).collect();
+            let alert = Alert {
+                id,
+                site: site.0,
+                sender_channels,
+                is_age_measured: true,
+                ..Alert::default()
+            };
             let offer_at = if self.count_own_open() == 0 { now } else { self.next_press_at };
             self.entries.insert(id, Entry { is_own: true, ..Entry::new(now, alert, offer_at) });
             (self.deferred_id, self.next_offer_at) = (Some(id), Some(now));
@@ -355,7 +387,7 @@ mod tests {
     fn repeated_presses_share_one_id_that_an_earlier_acknowledgement_cannot_end() {
         let mut table = Emergencies::new(get_time(0), USER, &[]);
         for nonce in 0..4 {
-            table.raise_alert(get_time(400 * nonce), nonce, SiteId(0));
+            table.raise_alert(get_time(400 * nonce), nonce, SiteId(0), &[]);
             assert_eq!(take_offered_nonces(&mut table, 400 * nonce), [0]);
         }
         table.merge_alert(get_time(1500), &build_closed_alert(0));
@@ -367,7 +399,7 @@ mod tests {
         for is_acknowledged in [false, true] {
             let mut table = Emergencies::new(get_time(0), USER, &[]);
             for nonce in 0..12 {
-                table.raise_alert(get_time(2000 * nonce), nonce, SiteId(0));
+                table.raise_alert(get_time(2000 * nonce), nonce, SiteId(0), &[]);
                 let expected = Vec::from_iter(0..=nonce.min(8));
                 assert_eq!(take_offered_nonces(&mut table, 2000 * nonce), expected);
             }
@@ -391,7 +423,7 @@ mod tests {
     #[test]
     fn a_restored_alert_is_offered_as_stale_and_stored_until_it_is_logged() {
         let mut table = Emergencies::new(get_time(0), USER, &[]);
-        table.raise_alert(get_time(0), 7, SiteId(0));
+        table.raise_alert(get_time(0), 7, SiteId(0), &[]);
         let stored = table.poll_write(get_time(0)).unwrap();
         let mut table = Emergencies::new(get_time(0), USER, &stored);
         table.expedite_offers(get_time(0));

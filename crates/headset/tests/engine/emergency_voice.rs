@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayvox_headset::{Cue, TalkError, TalkMode};
-use quayvox_routing::operation::UpdateUser;
+use quayvox_routing::operation::{RemoveUser, UpdateUser};
 use quayvox_routing::{ChannelId, Operation, SiteId, UserId};
 
 use crate::testbed::*;
@@ -383,4 +383,79 @@ fn a_second_restart_keeps_the_age_of_an_undelivered_emergency() {
     testbed.advance_millis(3000);
     let age_ms = testbed.clients[LISTENER].engine.get_status(testbed.now).alerts[0].age_ms;
     assert!((26_000..=28_100).contains(&age_ms), "age_ms is {age_ms}, 28000 ms after the press");
+}
+
+#[test]
+fn a_sender_whom_no_one_hears_is_warned_until_a_recipient_is_online() {
+    for is_muted in [false, true] {
+        let mut testbed = start_testbed();
+        if is_muted {
+            testbed.apply_change([Operation::mute_user("user-0")]);
+        }
+        [LISTENER, DISPATCHER]
+            .iter()
+            .for_each(|index| testbed.set_link_state(*index, LinkState::Down));
+        testbed.advance_millis(5000);
+        raise_emergency(&mut testbed, 1200);
+        assert_eq!(testbed.get_alarms(TALKER), [Cue::Emergency, Cue::NoListeners]);
+        testbed.set_link_state(DISPATCHER, LinkState::Up);
+        testbed.advance_millis(5000);
+        assert_eq!(testbed.get_alarms(DISPATCHER), [Cue::Emergency]);
+        assert_eq!(testbed.get_alarms(TALKER), [Cue::Emergency]);
+    }
+}
+
+#[test]
+fn a_sender_who_is_heard_gets_no_warning() {
+    let mut testbed = start_testbed();
+    raise_emergency(&mut testbed, 12_000);
+    assert_eq!(testbed.clients[TALKER].find_cue_times(Cue::NoListeners), []);
+}
+
+#[test]
+fn acknowledge_stops_the_siren_only_on_a_headset_that_the_relays_reject() {
+    let mut testbed = start_testbed();
+    raise_emergency(&mut testbed, 1000);
+    testbed.apply_change(["user-0", "user-1"].map(|user| RemoveUser { user: user.into() }.into()));
+    testbed.set_link_state(DISPATCHER, LinkState::Down);
+    testbed.advance_millis(3000);
+    for index in [TALKER, LISTENER, DISPATCHER] {
+        assert!(testbed.get_alarms(index).contains(&Cue::Emergency));
+        testbed.clients[index].engine.acknowledge_alarms();
+    }
+    testbed.clear_events();
+    testbed.advance_millis(7000);
+    let states = [TALKER, LISTENER, DISPATCHER].map(|index| {
+        let client = &testbed.clients[index];
+        (
+            client.find_cue_times(Cue::Emergency).is_empty(),
+            client.engine.get_status(testbed.now).alerts.len(),
+        )
+    });
+    assert_eq!(states, [(true, 0), (true, 0), (false, 1)]);
+}
+
+#[test]
+fn the_emergency_of_a_removed_holder_reaches_the_former_crew_and_can_be_answered() {
+    let mut testbed = start_testbed();
+    testbed.add_badge_user("anna", "crew");
+    let device = testbed.add_pooled_device("unit");
+    testbed.clients[device].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+    testbed.advance_millis(1000);
+    testbed.set_link_state(device, LinkState::Down);
+    testbed.apply_change([RemoveUser { user: "anna".into() }.into()]);
+    testbed.clients[device].engine.raise_emergency(testbed.now);
+    testbed.set_link_state(device, LinkState::Up);
+    testbed.advance_millis(3000);
+    let has_siren = |index| testbed.get_alarms(index).contains(&Cue::Emergency);
+    assert_eq!([LISTENER, DISPATCHER, OUTSIDER].map(has_siren), [true, true, false]);
+    let (now, dispatcher) = (testbed.now, &mut testbed.clients[DISPATCHER].engine);
+    let sender = UserId(dispatcher.get_status(now).alerts[0].id.user);
+    dispatcher.answer_emergency(now, sender).unwrap();
+    testbed.press_talk(DISPATCHER);
+    testbed.advance_millis(1000);
+    assert!(count_played(&testbed, LISTENER, ChannelId::from_alert_sender(sender)) >= 45);
+    // A device with no holder plays nothing, and the dispatcher is told so.
+    assert_eq!(testbed.clients[device].iter_played().count(), 0);
+    assert_eq!(testbed.clients[DISPATCHER].find_cue_times(Cue::NoListeners).len(), 1);
 }

@@ -76,10 +76,15 @@ pub struct Alert {
     #[prost(bool, tag = "22")]
     #[serde(skip)]
     pub is_age_measured: bool,
-    /// The other sites at which the sender has been while the alert was open. Only relays keep them.
+    /// The sender's home site, and the other sites at which the sender has been while the alert was open.
     #[prost(uint32, repeated, tag = "23")]
     #[serde(skip)]
     pub later_sites: Vec<u32>,
+    /// The sender's channels at the press, according to the headset. They give the crew of a sender who
+    /// has been removed since.
+    #[prost(uint32, repeated, tag = "24")]
+    #[serde(skip)]
+    pub sender_channels: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -225,6 +230,7 @@ impl HeldAlert {
                 }
                 (other.age_ms, other.is_age_measured) = (other.age_ms.max(held.age_ms), false);
             }
+            other.sender_channels.clone_from(&held.sender_channels);
             *self = Self::new(now, other);
             self.merge_sites(held.iter_sites());
         }

@@ -364,7 +364,7 @@ fn an_export_needs_the_right_and_the_site_and_is_audited() {
 }
 
 #[test]
-fn a_recording_follows_patches_and_the_gate_and_an_emergency_has_receipts() {
+fn a_recording_follows_patches_and_the_gate_and_includes_an_emergency() {
     let (cluster, [ben]) = start_recorded_crew(1, ["ben"]);
     run_ctl(&cluster, "channel add yard");
     let mut listener = HeadsetProcess::start(&ben, "none", "--no-cues");
@@ -391,6 +391,7 @@ fn a_recording_follows_patches_and_the_gate_and_an_emergency_has_receipts() {
     talker.send_command("emergency");
     listener.wait_for_tone(400, 1.0);
     listener.wait_for_cue("emergency");
+    listener.record_audio(500);
     drop(talker);
     wait_for_explanation(
         &cluster,
@@ -398,6 +399,8 @@ fn a_recording_follows_patches_and_the_gate_and_an_emergency_has_receipts() {
         raised_ms + 1000,
         "In an emergency, ben's headset played",
     );
+    let emergency = export_crew(&cluster, "recorder-0", &(raised_ms..get_unix_ms())).1;
+    assert!(count_tone_frames(&emergency, 400) >= 5);
     let timeline = fetch_timeline(&cluster, "crew", &(start_ms..get_unix_ms()));
     for (kind, text) in [
         (TimelineEventKind::RouteChange, "patch"),

@@ -14,7 +14,7 @@ use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::AlertRecipients;
-use quayvox_routing::{Revision, SiteId, Snapshot, UserId};
+use quayvox_routing::{ChannelId, Revision, SiteId, Snapshot, UserId};
 
 use super::alert_downtime::{AGE_TOLERANCE_MS, Downtime};
 use super::alert_routes::AlertAudience;
@@ -435,13 +435,17 @@ impl AlertTable {
         let mut output = AlertOutput::default();
         for id in std::mem::take(&mut self.pending_ids) {
             let Some(entry) = self.entries.get_mut(&id) else { continue };
+            let sender = UserId(id.user);
+            // The alert must still reach the home site after its sender's removal.
+            let home_site = snapshot.users.get(&sender).and_then(|user| user.site);
+            self.has_unwritten_change |=
+                entry.alert.is_open() && entry.alert.merge_sites(home_site);
             let alert = entry.alert.build_message(now);
             output.offers.extend(entry.pending_offer.take().map(|cause| (cause, alert.clone())));
             if alert.is_open() && Some(now) < entry.sounds_at {
                 continue;
             }
             entry.sounds_at = None;
-            let sender = UserId(id.user);
             let alerted = dispatchers.iter().filter(|user| {
                 alert.iter_sites().any(|site| snapshot.is_dispatcher_alerted(user, sender, site))
             });
@@ -450,7 +454,8 @@ impl AlertTable {
             let (revision, deadline) = *(entry.crew_condition)
                 .get_or_insert((missing_revision.unwrap_or_default(), now + CREW_TIMEOUT));
             if complete_revision >= revision || now >= deadline {
-                entry.recipients.extend(snapshot.collect_crew(sender));
+                let channels = Vec::from_iter(alert.sender_channels.iter().copied().map(ChannelId));
+                entry.recipients.extend(snapshot.collect_crew_or_former(sender, &channels));
             } else {
                 self.pending_ids.insert(id);
             }

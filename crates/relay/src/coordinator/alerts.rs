@@ -5,7 +5,7 @@ use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::TrunkMessage;
-use quayvox_routing::{MAX_NAME_LENGTH, NodeId, Revision, SiteId, UserId};
+use quayvox_routing::{MAX_CHANNELS_PER_USER, MAX_NAME_LENGTH, NodeId, Revision, SiteId, UserId};
 
 use super::Coordinator;
 use super::alert_table::OfferCause;
@@ -50,6 +50,12 @@ impl Coordinator {
                 site: if has_site { offer.site } else { session.site.0 },
                 user_number: None,
                 later_sites: Vec::new(),
+                sender_channels: offer
+                    .sender_channels
+                    .iter()
+                    .copied()
+                    .take(MAX_CHANNELS_PER_USER)
+                    .collect(),
                 is_logged: false,
                 raised_at_ms: None,
                 ..offer

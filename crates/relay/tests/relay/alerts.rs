@@ -1,7 +1,7 @@
 use quayvox_protocol::access::{Alert, AlertId, HeadsetMessage};
 use quayvox_protocol::distribution::ControlToRelay;
 use quayvox_routing::Operation;
-use quayvox_routing::operation::UpdateUser;
+use quayvox_routing::operation::{RemoveUser, UpdateUser};
 
 use crate::support::Cluster;
 
@@ -87,6 +87,32 @@ fn the_dispatchers_of_the_senders_home_site_are_alerted_too() {
     let site = Some("site0".into());
     cluster.commit_operation(UpdateUser { user: "user1".into(), site, ..Default::default() });
     assert_eq!(exchange_message(&mut cluster, 1, HeadsetMessage::RaiseAlert(1))[2], Some(false));
+}
+
+#[test]
+fn a_dispatcher_of_the_home_site_who_attaches_after_the_senders_removal_is_alerted() {
+    let mut cluster = Cluster::start(2, 2, &[("a", &[3, 4]), ("b", &[1])]);
+    let site = Some(String::from("site0"));
+    cluster.commit_operation(UpdateUser {
+        user: "user0".into(),
+        site: site.clone(),
+        ..Default::default()
+    });
+    assert_eq!(
+        exchange_message(&mut cluster, 0, HeadsetMessage::RaiseAlert(1)),
+        [Some(false), None]
+    );
+    cluster.commit_operation(RemoveUser { user: "user0".into() });
+    let dispatcher = Some(true);
+    cluster.commit_operation(UpdateUser {
+        user: "user1".into(),
+        site,
+        dispatcher,
+        ..Default::default()
+    });
+    cluster.attach_headset(1, 2);
+    cluster.run_for_ms(500);
+    assert!(cluster.headsets[1].alerts.iter().any(Alert::is_open));
 }
 
 #[test]

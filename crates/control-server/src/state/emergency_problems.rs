@@ -1,0 +1,80 @@
+//! The open emergencies that no one is handling.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quayvox_api::types::{Problem, ProblemKind as Kind};
+use quayvox_protocol::access::Alert;
+use quayvox_routing::{SiteId, User, UserId};
+
+use super::NodeState;
+
+const ACKNOWLEDGEMENT_TIMEOUT_MS: i64 = 30_000;
+const MAX_LISTED_NAME_COUNT: usize = 5;
+
+/// Adds at most one problem of each kind for each site.
+pub(super) fn check_emergencies(state: &NodeState, problems: &mut Vec<Problem>) {
+    let records = state.unlogged_alerts.collect_records(&state.alerts, i64::MAX);
+    if records.is_empty() {
+        return;
+    }
+    let users = state.snapshot.users.values().map(|user| &**user);
+    let dispatchers =
+        Vec::from_iter(users.filter(|user| user.dispatcher && can_hear(state, user.id)));
+    let time_ms = state.clock.get_time().as_millisecond();
+    let mut senders = BTreeMap::<_, BTreeSet<_>>::new();
+    for record in records {
+        let alert = &record.alert;
+        let session = state.soft.iter_sessions(UserId(alert.id.user)).next();
+        let site = session.map_or(SiteId(alert.site), |session| session.site);
+        let kind = if !has_listener(state, alert, site, &dispatchers) {
+            Kind::EmergencyUnheard
+        } else if time_ms - record.raised_at_ms >= ACKNOWLEDGEMENT_TIMEOUT_MS {
+            Kind::EmergencyUnacknowledged
+        } else {
+            continue;
+        };
+        senders.entry((kind, site)).or_default().insert(alert.user_name.as_str());
+    }
+    for ((kind, site), names) in senders {
+        let mut list = Vec::from_iter(names.iter().copied().take(MAX_LISTED_NAME_COUNT)).join(", ");
+        if names.len() > MAX_LISTED_NAME_COUNT {
+            list += &format!(" and {} more", names.len() - MAX_LISTED_NAME_COUNT);
+        }
+        let cause = match kind {
+            Kind::EmergencyUnheard => "No headset of its dispatchers or its crew is online".into(),
+            _ => format!(
+                "No one has acknowledged it for over {} s",
+                ACKNOWLEDGEMENT_TIMEOUT_MS / 1000
+            ),
+        };
+        let site = state.get_site_name(site);
+        problems.push(Problem::new(
+            kind,
+            &site,
+            format!("Emergency at {site}: {list}. {cause}. Send help."),
+        ));
+    }
+}
+
+fn can_hear(state: &NodeState, user: UserId) -> bool {
+    state.soft.iter_sessions(user).any(|session| !session.device_faults.is_earpiece_lost)
+}
+
+/// `dispatchers` are those who can hear, and `current_site` is where the sender is.
+fn has_listener(
+    state: &NodeState,
+    alert: &Alert,
+    current_site: SiteId,
+    dispatchers: &[&User],
+) -> bool {
+    let (snapshot, sender) = (&state.snapshot, UserId(alert.id.user));
+    let is_alerted = |user: &&User| {
+        let mut sites = alert.iter_sites().chain([current_site]);
+        user.id != sender && sites.any(|site| snapshot.is_dispatcher_alerted(user, sender, site))
+    };
+    dispatchers.iter().any(is_alerted)
+        || snapshot
+            .collect_crew(sender)
+            .into_iter()
+            .any(|user| user != sender && can_hear(state, user))
+}

@@ -1,0 +1,34 @@
+//! The alarms of an emergency: its siren, and the warning to a sender whom no one hears.
+
+use quayvox_audio::Cue;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::ChannelId;
+
+use crate::Headset;
+
+impl Headset {
+    pub(crate) fn update_siren(&mut self, now: LocalTime) {
+        let has_open_alert = self.emergencies.iter_open().next().is_some();
+        self.alarms.set_active(now, Cue::Emergency, has_open_alert, &mut self.outputs);
+    }
+
+    /// The siren alone would suggest that someone has the alert.
+    pub(crate) fn update_unheard_alarm(&mut self, now: LocalTime) {
+        let channel = ChannelId::from_alert_sender(self.emergencies.get_user());
+        let is_unheard =
+            self.emergencies.track_listeners(now, self.presence.has_listeners(channel));
+        self.alarms.set_active(now, Cue::NoListeners, is_unheard, &mut self.outputs);
+    }
+
+    /// No acknowledgement can reach a headset that the relays reject, so its user may stop the siren.
+    pub(crate) fn silence_siren_if_rejected(&mut self, now: LocalTime) {
+        let is_rejected = self.store.get_record().may_be_revoked
+            || self.instance.is_replaced()
+            || self.alarms.iter_active().any(|cue| cue == Cue::CredentialsRefused);
+        if is_rejected && self.alarms.is_link_lost() {
+            self.emergencies.clear_confirmations();
+            self.update_siren(now);
+            self.update_routes(now);
+        }
+    }
+}

@@ -1,11 +1,17 @@
 //! The `quayvox` command line.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod commands;
+mod standard_streams;
 
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use quayvox_node::logging::{flush_log, write_final_message};
+
+/// The command succeeded, and its output is incomplete.
+const OUTPUT_LOST_STATUS: u8 = 6;
 
 /// Group voice for a port.
 #[derive(Parser)]
@@ -46,18 +52,18 @@ fn main() -> ExitCode {
         #[cfg(feature = "testing")]
         Command::Simulate(arguments) => commands::simulate::run_command(*arguments),
         Command::Completions { shell } => {
-            clap_complete::generate(
-                shell,
-                &mut Command::command(),
-                "quayvox",
-                &mut std::io::stdout(),
-            );
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "quayvox", &mut script);
+            standard_streams::print_bytes(&script);
             Ok(ExitCode::SUCCESS)
         }
     };
     flush_log();
-    result.unwrap_or_else(|error| {
+    let exit_code = result.unwrap_or_else(|error| {
         write_final_message(format!("error: {error:#}\n"));
         ExitCode::FAILURE
-    })
+    });
+    let Some(error) = standard_streams::get_output_error() else { return exit_code };
+    write_final_message(format!("error: cannot write standard output: {error}\n"));
+    if exit_code == ExitCode::SUCCESS { OUTPUT_LOST_STATUS.into() } else { exit_code }
 }

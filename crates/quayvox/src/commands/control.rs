@@ -8,6 +8,8 @@ use anyhow::Context;
 use quayvox_node::NodeConfig;
 use quayvox_node::logging::init_logging;
 
+use crate::standard_streams::print_line;
+
 /// Run one control node. On SIGTERM it hands over leadership, answers open requests, and stops
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  quayvox control --config /etc/quayvox/control-0/node.toml")]
@@ -64,7 +66,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 quayvox_node::ownership::inherit_owner(&path.canonicalize()?)?;
             }
         }
-        println!("Restored {}. Now start all control nodes.", config.data_dir.display());
+        print_line(format_args!(
+            "Restored {}. Now start all control nodes.",
+            config.data_dir.display()
+        ));
         return Ok(ExitCode::SUCCESS);
     }
     init_logging(config.log);

@@ -11,6 +11,8 @@ use quayvox_cluster::{CLUSTER_FILE_NAME, ClusterSize, LocalCluster};
 use quayvox_loadtest::DemoCrews;
 use quayvox_node::process::register_shutdown_flag;
 
+use crate::standard_streams::{print_diagnostic, print_line};
+
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Run a whole cluster on this machine, one process per node, until SIGINT or SIGTERM
@@ -61,7 +63,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     print_instructions(&cluster);
     while !shutdown.load(Ordering::Relaxed) {
         while let Some(message) = cluster.poll_exit() {
-            eprintln!("{message}\nIts command in {CLUSTER_FILE_NAME} starts it again.");
+            print_diagnostic(format_args!(
+                "{message}\nIts command in {CLUSTER_FILE_NAME} starts it again."
+            ));
         }
         #[cfg(feature = "testing")]
         crews.iter_mut().for_each(DemoCrews::start_due_burst);
@@ -73,15 +77,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 fn print_instructions(cluster: &LocalCluster) {
     let LocalCluster { directory, file, is_resumed, .. } = cluster;
     let verb = if *is_resumed { "Resumed" } else { "Created" };
-    println!("{verb} a cluster of {} nodes in {}.", file.nodes.len(), directory.display());
+    print_line(format_args!(
+        "{verb} a cluster of {} nodes in {}.",
+        file.nodes.len(),
+        directory.display()
+    ));
     let api_address = file.nodes.iter().find_map(|node| node.api_address);
     if let Some((address, token)) = api_address.zip(file.token.as_deref()) {
-        println!(
+        print_line(format_args!(
             "  Console, signed in as admin: {}",
             quayvox_api::format_console_url(address, token)
-        );
+        ));
     }
     let path = directory.join(CLUSTER_FILE_NAME);
-    println!("  Command line: quayvox ctl --cluster {} status", path.display());
-    println!("Press Ctrl-C to stop it.");
+    print_line(format_args!("  Command line: quayvox ctl --cluster {} status", path.display()));
+    print_line("Press Ctrl-C to stop it.");
 }

@@ -1,10 +1,11 @@
 //! `quayvox headset`.
 
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quayvox_client::{Options, enrol_headset, list_devices, run_client};
+
+use crate::standard_streams::print_line;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -57,8 +58,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.subcommand {
         Some(Subcommand::Enrol { token, credentials: path, force }) => {
             let name = enrol_headset(&token, &path, force)?.name;
-            println!("Enrolled a headset for {name}. Start it with:");
-            println!("  quayvox headset --credentials {}", path.display());
+            print_line(format_args!("Enrolled a headset for {name}. Start it with:"));
+            print_line(format_args!("  quayvox headset --credentials {}", path.display()));
         }
         Some(Subcommand::Devices) => print_devices()?,
         None => {
@@ -73,16 +74,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 fn print_devices() -> anyhow::Result<()> {
     let devices = list_devices()?;
     let width = devices.iter().map(|device| device.name.len()).fold("NAME".len(), usize::max);
-    writeln!(io::stdout(), "{:width$}  INPUT  OUTPUT  DESCRIPTION", "NAME")?;
+    print_line(format_args!("{:width$}  INPUT  OUTPUT  DESCRIPTION", "NAME"));
     for device in devices {
         let [input, output] =
             [device.has_input, device.has_output].map(|flag| if flag { "yes" } else { "no" });
-        writeln!(
-            io::stdout(),
+        print_line(format_args!(
             "{:width$}  {input:5}  {output:6}  {}",
-            device.name,
-            device.description
-        )?;
+            device.name, device.description
+        ));
     }
     Ok(())
 }

@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 use quayvox_cluster::{CLUSTER_FILE_NAME, ClusterDescription, NodeDirectory, create_cluster};
 
+use crate::standard_streams::print_line;
+
 const EXAMPLE: &str = r#"Example:
   quayvox init port.toml --output port
 
@@ -39,16 +41,18 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let description = ClusterDescription::read_file(&arguments.description)?;
     let file = create_cluster(&description, &arguments.output)?;
-    println!("Created the cluster. Move each node's directory to its host, and start it there:");
+    print_line("Created the cluster. Move each node's directory to its host, and start it there:");
     for node in &file.nodes {
         let directory = NodeDirectory::new(&arguments.output, &node.name, node.role);
         let command = directory.build_command("quayvox".as_ref())?.join(" ");
-        println!("  {:<15} {command}", node.address.ip());
+        print_line(format_args!("  {:<15} {command}", node.address.ip()));
     }
-    println!("Keep {CLUSTER_FILE_NAME} secret: it holds the admin token. Once all nodes run:");
-    println!(
+    print_line(format_args!(
+        "Keep {CLUSTER_FILE_NAME} secret: it holds the admin token. Once all nodes run:"
+    ));
+    print_line(format_args!(
         "  quayvox ctl --cluster {} status",
         arguments.output.join(CLUSTER_FILE_NAME).display()
-    );
+    ));
     Ok(ExitCode::SUCCESS)
 }

@@ -7,6 +7,8 @@ use std::process::ExitCode;
 use quayvox_node::NodeConfig;
 use quayvox_node::logging::init_logging;
 
+use crate::standard_streams::print_line;
+
 /// Run one recorder, which stores recorded channels, receipts, presence and alarms
 #[derive(clap::Args)]
 #[command(
@@ -47,11 +49,11 @@ fn verify_store(config: &NodeConfig) -> anyhow::Result<ExitCode> {
         receipt_count += evidence.receipts.len();
     })?;
     for damage in &damage {
-        println!("{}: {}", damage.file, damage.cause);
+        print_line(format_args!("{}: {}", damage.file, damage.cause));
     }
     let file_count = damage.len();
-    println!(
+    print_line(format_args!(
         "{frame_count} intact frames, {receipt_count} intact receipts, {file_count} damaged files"
-    );
+    ));
     Ok(if damage.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

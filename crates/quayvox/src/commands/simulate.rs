@@ -9,6 +9,8 @@ use quayvox_harness::{Population, RunArgs, Scenario};
 use quayvox_node::logging::{LogConfig, init_logging};
 use quayvox_simulator::{Simulation, check_seeds};
 
+use crate::standard_streams::{print_diagnostic, print_line};
+
 const DEFAULT_DECODE_PERCENT: f64 = 0.0;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const EXAMPLES: &str = "\
@@ -45,7 +47,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (first_seed, seed_count) = (run.seed.unwrap_or(0), random.map_or(1, u64::from));
     if seed_count == 1 {
         let scenario = generate_small_scenario(first_seed);
-        println!("{}", scenario.to_toml());
+        print_line(scenario.to_toml());
         return run_scenario(&scenario, &run);
     }
     anyhow::ensure!(
@@ -56,9 +58,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     );
     let failure_count =
         check_seeds(first_seed..first_seed.saturating_add(seed_count), |seed, reason| {
-            println!("seed {seed} failed: {reason}");
+            print_line(format_args!("seed {seed} failed: {reason}"));
         });
-    println!("{failure_count} of {seed_count} seeds failed");
+    print_line(format_args!("{failure_count} of {seed_count} seeds failed"));
     Ok(ExitCode::from(u8::from(failure_count > 0)))
 }
 
@@ -69,7 +71,7 @@ fn run_scenario(scenario: &Scenario, run: &RunArgs) -> anyhow::Result<ExitCode> 
     let mut reported_at = Instant::now();
     while simulation.run_step() {
         if reported_at.elapsed() >= PROGRESS_INTERVAL {
-            eprintln!("{}", simulation.format_progress());
+            print_diagnostic(simulation.format_progress());
             reported_at = Instant::now();
         }
     }

@@ -90,6 +90,18 @@ fn change_is_not_in_effect_while_the_headsets_site_is_unreachable() {
     assert_eq!(effect["lagging_headsets"][0]["last_seen"]["site"], "site-0");
     assert_eq!(effect["lagging_relays"], json!(relays));
     cluster.expect_failure("mute Anna --wait --timeout-ms 4500", 5, "not in effect");
+    // Neither a closed pipe nor a full disk changes the outcome's exit status.
+    let run_with_lost_output = |line: &str| {
+        let outputs: [[Stdio; 2]; 2] = [
+            [(); 2].map(|()| std::io::pipe().unwrap().1.into()),
+            [(); 2].map(|()| std::fs::File::create("/dev/full").unwrap().into()),
+        ];
+        let children = outputs
+            .map(|[stdout, stderr]| cluster.create_ctl(line).stdout(stdout).stderr(stderr).spawn());
+        children.map(|child| child.unwrap().wait().unwrap().code().unwrap())
+    };
+    assert_eq!(run_with_lost_output(&format!("effect {version} --wait --timeout-ms 2000")), [5, 5]);
+    assert_eq!(run_with_lost_output("mute Anna"), [0, 6]);
     relays.iter().for_each(|name| cluster.signal_node(name, libc::SIGCONT));
     assert_eq!(cluster.run_line(&format!("effect {version} --wait"))["in_effect"], true);
 }

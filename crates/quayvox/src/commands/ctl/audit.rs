@@ -9,6 +9,7 @@ use quayvox_routing::Version;
 
 use super::Context;
 use super::output::{format_table, format_time};
+use crate::standard_streams::print_diagnostic;
 
 #[derive(clap::Subcommand)]
 pub enum AuditCommand {
@@ -100,9 +101,9 @@ pub async fn run_command(command: AuditCommand, context: &Context) -> anyhow::Re
                     let request = Request::get("/v1/administration-log").with_query(&query);
                     let log: Vec<_> = context.get_client().fetch_json(request).await?;
                     if log.len() == limit {
-                        eprintln!(
+                        print_diagnostic(format_args!(
                             "--limit {limit} is reached, so older records may exist; raise it, or use --until"
-                        );
+                        ));
                     }
                     context.print_value(&log, |log| format_administration(log))
                 }

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::CommandError;
-use super::output::print_text;
+use crate::standard_streams::print_line;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -110,9 +110,10 @@ impl Context {
         format_text: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<()> {
         match self.options.json {
-            true => print_text(&serde_json::to_string(value)?),
-            false => print_text(&format_text(value)),
+            true => print_line(serde_json::to_string(value)?),
+            false => print_line(format_text(value)),
         }
+        Ok(())
     }
 
     pub async fn print_response<T: Serialize + DeserializeOwned>(

@@ -26,6 +26,8 @@ use context::{Context, GlobalOptions};
 use quayvox_api::RequestError;
 use quayvox_api::types::ErrorCode;
 
+use crate::standard_streams::print_diagnostic;
+
 const AFTER_HELP: &str = "\
 Example:
   quayvox ctl --cluster port/cluster.json move Anna --from 'Gang 1' --to 'Gang 2' --wait
@@ -36,7 +38,8 @@ Exit status:
   2  usage error
   3  refused, as for lack of a majority; nothing was changed
   4  outcome unknown; repeat the command with the printed --key
-  5  acknowledged, but not in effect when --wait timed out";
+  5  acknowledged, but not in effect when --wait timed out
+  6  succeeded, but standard output could not be written";
 
 /// Read and change routes, users and nodes through the HTTPS API
 #[derive(clap::Args)]
@@ -193,6 +196,6 @@ fn report_error(error: &anyhow::Error, key: &str) -> ExitCode {
         (_, Some(CommandError::NotInEffect(_))) => (5, String::new()),
         _ => (1, String::new()),
     };
-    eprintln!("error: {error:#}{remedy}");
+    print_diagnostic(format_args!("error: {error:#}{remedy}"));
     exit_status.into()
 }

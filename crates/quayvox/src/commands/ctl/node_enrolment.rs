@@ -12,7 +12,7 @@ use quayvox_node::Credentials;
 use quayvox_node::files::write_private_file;
 use quayvox_node::pki::{SigningRequest, TlsCredentials};
 
-use super::output::print_text;
+use crate::standard_streams::print_line;
 
 #[derive(clap::Args)]
 pub struct EnrolOptions {
@@ -62,12 +62,14 @@ pub async fn enrol_node(options: EnrolOptions, is_json: bool) -> anyhow::Result<
     if is_json {
         let config = config_path.to_string_lossy();
         let report = serde_json::json!({"name": node.name, "role": node.role, "config": config});
-        return print_text(&report.to_string());
+        print_line(report);
+        return Ok(());
     }
-    print_text(&format!(
+    print_line(format_args!(
         "Enrolled {}. Start it with:\n  quayvox {} --config {}",
         node.name,
         node.role,
         config_path.display()
-    ))
+    ));
+    Ok(())
 }

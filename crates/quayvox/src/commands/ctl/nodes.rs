@@ -15,6 +15,7 @@ use serde_json::json;
 
 use super::node_enrolment::{EnrolOptions, enrol_node};
 use super::{CommandError, Context};
+use crate::standard_streams::print_diagnostic;
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
@@ -212,10 +213,10 @@ async fn add_node(
 
 fn warn_about_recordings(node: &NodeStatus) {
     if node.role == Role::Recorder {
-        eprintln!(
+        print_diagnostic(format_args!(
             "warning: recordings that only {:?} holds are lost, unless you move its data_dir to its successor",
             node.name
-        );
+        ));
     }
 }
 

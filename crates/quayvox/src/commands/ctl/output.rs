@@ -1,21 +1,7 @@
 //! Text output.
 
-use std::io::{ErrorKind, Write};
-
 use quayvox_api::jiff::Timestamp;
 use quayvox_api::jiff::tz::TimeZone;
-
-pub fn print_text(text: &str) -> anyhow::Result<()> {
-    print_bytes(format!("{text}\n").as_bytes())
-}
-
-/// A closed pipe, as with `| head`, ends the process quietly.
-pub fn print_bytes(bytes: &[u8]) -> anyhow::Result<()> {
-    match std::io::stdout().lock().write_all(bytes) {
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => std::process::exit(0),
-        result => Ok(result?),
-    }
-}
 
 pub fn format_table<const N: usize>(
     header: [&str; N],

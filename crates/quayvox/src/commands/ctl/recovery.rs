@@ -10,6 +10,7 @@ use quayvox_node::Credentials;
 
 use super::status::format_status;
 use super::{CommandError, Context};
+use crate::standard_streams::print_diagnostic;
 
 const RECOVERY_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The nodes may first wait this long for missing ones to answer or to stop serving, so the command's
@@ -111,7 +112,7 @@ async fn recover_cluster(client: &Client, context: &Context) -> anyhow::Result<(
         texts.join("\n\n")
     })?;
     if is_any_ready(&statuses) {
-        eprintln!("The cluster accepts changes, so there is nothing to force.");
+        print_diagnostic("The cluster accepts changes, so there is nothing to force.");
         return Ok(());
     }
     ensure!(
@@ -139,7 +140,7 @@ async fn recover_cluster(client: &Client, context: &Context) -> anyhow::Result<(
             format!("changes are still refused; repeat the command. {node} reports: {message}");
         return Err(CommandError::NotInEffect(message).into());
     }
-    eprintln!("The cluster accepts changes again.");
+    print_diagnostic("The cluster accepts changes again.");
     Ok(())
 }
 

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use super::Context;
 use super::output::{format_flags, format_optional, format_table};
 use super::schedules::format_schedules;
+use crate::standard_streams::print_diagnostic;
 
 #[derive(clap::Subcommand)]
 pub enum RosterCommand {
@@ -107,23 +108,28 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
                 hidden_row_count,
             } = context.get_client().fetch_json(request).await?;
             if is_empty {
-                eprintln!(
-                    "warning: the roster changes nothing; `roster preview` lists the columns that it ignores"
+                print_diagnostic(
+                    "warning: the roster changes nothing; `roster preview` lists the columns that it ignores",
                 );
             }
             if hidden_row_count > 0 {
-                eprintln!("warning: {}", describe_hidden_rows(hidden_row_count));
+                print_diagnostic(format_args!(
+                    "warning: {}",
+                    describe_hidden_rows(hidden_row_count)
+                ));
             }
             if skip_conflicts && options.base_version.is_some() && skipped_users.is_none() {
-                eprintln!(
-                    "warning: an earlier attempt applied the roster, and may have skipped rows; `roster preview` shows what differs"
+                print_diagnostic(
+                    "warning: an earlier attempt applied the roster, and may have skipped rows; `roster preview` shows what differs",
                 );
             }
             for user in skipped_users.unwrap_or_default() {
-                eprintln!("warning: user {user:?} keeps a newer change instead of the roster's");
+                print_diagnostic(format_args!(
+                    "warning: user {user:?} keeps a newer change instead of the roster's"
+                ));
             }
             for line in cancelled_moves {
-                eprintln!("warning: held-back {line}");
+                print_diagnostic(format_args!("warning: held-back {line}"));
             }
             let awaited_version = lagging_version.unwrap_or(acknowledgement.version);
             context.report_effect(acknowledgement, awaited_version).await
@@ -153,7 +159,8 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
 }
 
 fn format_preview(preview: &RosterPreview) -> String {
-    let mut text = format!("{} of {} users change", preview.changes.len(), preview.row_count);
+    let changes = Vec::from_iter(preview.changes.iter().filter(|change| change.has_operations()));
+    let mut text = format!("{} of {} users change", changes.len(), preview.row_count);
     for (label, names) in [
         ("new channels", &preview.new_channels),
         ("ignored columns", &preview.ignored_columns),
@@ -167,15 +174,15 @@ fn format_preview(preview: &RosterPreview) -> String {
         text += &format!("\n{}", describe_hidden_rows(preview.hidden_row_count));
     }
     for mismatch in preview.changes.iter().filter_map(|change| change.describe_name_mismatch()) {
-        text += &format!("\n{mismatch}; it needs --confirm");
+        text += &format!("\n{mismatch}; it needs --confirm, and renames nobody");
     }
     for line in &preview.cancelled_moves {
         text += &format!("\nif applied now, it cancels held-back {line}");
     }
-    if preview.changes.is_empty() {
+    if changes.is_empty() {
         return text;
     }
-    let rows = preview.changes.iter().map(|change| {
+    let rows = changes.iter().map(|change| {
         [
             change.row.to_string(),
             change.user.clone(),

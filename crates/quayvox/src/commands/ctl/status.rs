@@ -5,7 +5,8 @@ use quayvox_api::{Request, StreamExt};
 use quayvox_routing::Role;
 
 use super::Context;
-use super::output::{format_optional, format_table, format_time, print_bytes};
+use super::output::{format_optional, format_table, format_time};
+use crate::standard_streams::{is_output_open, print_bytes};
 
 #[derive(clap::Subcommand)]
 pub enum StatusCommand {
@@ -66,7 +67,10 @@ async fn watch_board(context: &Context) -> anyhow::Result<()> {
     let request = Request::get("/v1/board").allow_stale(true);
     let mut chunks = std::pin::pin!(context.get_client().open_stream(&request).await?);
     while let Some(chunk) = chunks.next().await {
-        print_bytes(&chunk)?;
+        print_bytes(&chunk);
+        if !is_output_open() {
+            return Ok(());
+        }
     }
     anyhow::bail!("the board's stream ended; run the command again")
 }
@@ -185,7 +189,9 @@ fn format_quality(quality: &Quality) -> String {
 fn format_alerts(alerts: &[Alert]) -> String {
     let rows = alerts.iter().cloned().map(|alert| {
         let acknowledged_by = format_optional(alert.acknowledged_by);
-        [alert.id, format_time(alert.raised_at), alert.user_name, alert.site, acknowledged_by]
+        let raised =
+            format_time(alert.raised_at) + if alert.provisional { " or earlier" } else { "" };
+        [alert.id, raised, alert.user_name, alert.site, acknowledged_by]
     });
     format_table(["ID", "RAISED", "USER", "SITE", "ACKNOWLEDGED BY"], rows)
 }

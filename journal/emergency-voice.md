@@ -26,3 +26,26 @@ In the engine test, with the dispatcher at another site and no control node, the
   a signaller's "stop" could vanish. The later button wins, and the other resumes: the remaining seconds after a release, and a held button after the 10 s.
 - The siren is 5 dB louder than speech, and sounds for 0.9 s of every 3. Skipping its repetitions would hide an emergency whose sender cannot speak.
   It is lowered by 18 dB, only during speech.
+
+## When no one hears it
+
+With the crew and the dispatchers offline, the sender got the siren and an open microphone, which both suggest that help is coming. Relays already
+reported the channel's listeners, but the cue sounded only if that changed during a burst.
+
+| Option | Result |
+| --- | --- |
+| The cue at the start of the emergency's burst, as for a press | A muted or signed-out sender has no burst, and a relay that still waits for the crew's routes would cause a false cue. Not built |
+| **An alarm while the own open alert has had no listener for 0.7 s** | Kept. It is a state, so it also ends when a recipient arrives |
+
+Control nodes derive the same from their sessions, as one problem for each site, because an explosion must not make 2,000 metric series.
+
+## Recording
+
+The first decision was to record no emergency, and to say so in the timeline. An export then had 12 s of silence with no hole, for the speech that an
+inquiry needs most. The derived channel is now recorded if any channel of its sender is, so the tap, the headsets' indicator and the export needed no change.
+Recording only for the crew's channel was rejected: a timeline lists the emergency on each of the sender's channels, and the others would need a hole.
+
+## A removed sender
+
+The home site, the crew and the channel were all read from the sender's present record, so a removal emptied them. The alert now carries the home site,
+and the channels that the headset had at the press. Relays use those channels only if the sender is gone, because the headset's view may be old.

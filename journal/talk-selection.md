@@ -34,6 +34,8 @@ An id is the version and channel of the first right of its chain, so it needs no
 
 - Views never rewrite the stored selection; that would make it depend on skipped views again. A press does, because it is
   the user's own act, and otherwise a right that was found by its channel would be lost at the next move.
+- That still lost a right that was moved before the first press after a rejoin. Its id names the channel on which its chain began, so the selection
+  now also resolves to a chain that began on the selected channel after the selection. That too depends on the current view alone.
 - A first start stores the first channel without priority. A user whose only right is on a priority channel starts on
   it, unstored, so that a foreman's new headset goes to his gang when he is rostered.
 - A belt pack may have only a talk button, and "no selection" would disable it for good. Selecting at the first refused

@@ -1,7 +1,7 @@
 //! The channel of the next burst. See `journal/talk-selection.md`.
 
 use quayvox_audio::Cue;
-use quayvox_routing::{ChannelId, RightId, UserKind, Version, View};
+use quayvox_routing::{ChannelId, ChannelSlice, RightId, UserKind, Version, View};
 
 use crate::outputs::Outputs;
 use crate::stored_state::StateStore;
@@ -20,18 +20,23 @@ pub(crate) struct SelectionRecord {
     /// `channel` had no priority when the user last chose it or talked on it.
     #[prost(bool, tag = 4)]
     excludes_priority: bool,
+    /// The right's `speak_since` at that time. Records of 0.2.1 have none.
+    #[prost(uint64, optional, tag = 5)]
+    speak_since: Option<u64>,
 }
 
 impl SelectionRecord {
     /// Returns `None` if the user of `view` has no speak right on `channel`.
     fn new(view: &View, channel: ChannelId) -> Option<Self> {
         let slice = view.get_channel(channel)?;
-        let id = slice.speakers.get(&view.user.id)?.right_id;
+        let speaker = slice.speakers.get(&view.user.id)?;
+        let id = speaker.right_id;
         Some(Self {
             channel: channel.0,
             right_created_at: id.created_at.0,
             right_channel: id.channel.0,
             excludes_priority: !slice.priority,
+            speak_since: Some(speaker.speak_since.0),
         })
     }
 
@@ -40,10 +45,26 @@ impl SelectionRecord {
             created_at: Version(self.right_created_at),
             channel: ChannelId(self.right_channel),
         };
-        let fallback = view.iter_talk_channels().find(|slice| slice.id.0 == self.channel);
+        let is_allowed = |slice: &&ChannelSlice| !(slice.priority && self.excludes_priority);
         (view.iter_talk_channels().find(|slice| slice.speakers[&view.user.id].right_id == id))
-            .or(fallback.filter(|slice| !(slice.priority && self.excludes_priority)))
             .map(|slice| slice.id)
+            .or_else(|| {
+                Some(self.collect_replacements(view).into_iter().next().filter(is_allowed)?.id)
+            })
+    }
+
+    /// Returns the channels of the rights that began with a later join of `channel`, which a move may
+    /// have passed on, oldest first; and then `channel` itself.
+    fn collect_replacements<'a>(&self, view: &'a View) -> Vec<&'a ChannelSlice> {
+        let get_right_id = |slice: &ChannelSlice| slice.speakers[&view.user.id].right_id;
+        let slices = || view.iter_talk_channels().map(|slice| &**slice);
+        let mut replacements = Vec::from_iter(slices().filter(|slice| {
+            let RightId { created_at, channel } = get_right_id(slice);
+            channel.0 == self.channel && self.speak_since.is_some_and(|since| created_at.0 > since)
+        }));
+        replacements.sort_by_key(|slice| get_right_id(slice).created_at);
+        replacements.extend(slices().find(|slice| slice.id.0 == self.channel));
+        replacements
     }
 }
 
@@ -161,7 +182,7 @@ impl Selection {
         // After a move, a new right on the former channel is no replacement for the selected one.
         if let Some(current) = channel.and_then(|id| SelectionRecord::new(view, id))
             && let Some(former) = stored.filter(|stored| stored.channel != current.channel)
-            && SelectionRecord::new(view, ChannelId(former.channel)).is_some()
+            && former.collect_replacements(view).iter().any(|slice| slice.id.0 != current.channel)
         {
             store_selection(current, store);
         }

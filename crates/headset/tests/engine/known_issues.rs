@@ -67,23 +67,6 @@ fn a_reassigned_badge_locks_an_offline_device() {
 
 #[test]
 #[should_panic(expected = "known issue:")]
-fn the_selection_follows_a_move_that_precedes_the_first_burst_after_a_rejoin() {
-    let mut testbed = Testbed::start(1);
-    let channels = ["workshop", "crew"];
-    testbed.apply_change([
-        Operation::add_channel("workshop"),
-        Operation::join_channel("user-0", "workshop", false),
-    ]);
-    testbed.apply_change(channels.map(|channel| Operation::leave_channel("user-0", channel)));
-    testbed.apply_change(channels.map(|channel| Operation::join_channel("user-0", channel, false)));
-    assert_eq!(testbed.clients[TALKER].engine.get_talk_channel(), Some(CREW));
-    testbed.apply_change([Operation::move_user("user-0", "crew", "crane")]);
-    let channel = testbed.clients[TALKER].engine.get_talk_channel();
-    assert!(channel == Some(CRANE), "known issue: the talk channel is {channel:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
 fn a_power_off_outside_a_lift_whose_closes_are_all_lost_does_not_alarm_at_a_join() {
     let mut testbed = Testbed::start(2);
     testbed.clients[LISTENER].engine.start_power_off(testbed.now);

@@ -477,3 +477,42 @@ fn either_relay_reveals_a_lost_selection() {
         assert_eq!(testbed.find_listeners(TALKER), [0; 0]);
     }
 }
+
+#[test]
+fn the_selection_follows_a_move_that_precedes_the_first_burst_after_a_rejoin() {
+    for skips_views in [false, true] {
+        let mut testbed = Testbed::start(1);
+        let channels = ["workshop", "crew"];
+        testbed.apply_change([
+            Operation::add_channel("workshop"),
+            Operation::join_channel("user-0", "workshop", false),
+        ]);
+        if skips_views {
+            testbed.set_link_state(TALKER, LinkState::Down);
+        }
+        testbed.apply_change(channels.map(|channel| Operation::leave_channel("user-0", channel)));
+        testbed.apply_change(
+            channels.map(|channel| Operation::join_channel("user-0", channel, false)),
+        );
+        testbed.apply_change([Operation::move_user("user-0", "crew", "crane")]);
+        if skips_views {
+            testbed.restart_client(TALKER);
+            testbed.advance_millis(2000);
+        }
+        assert_eq!(testbed.clients[TALKER].engine.get_talk_channel(), Some(CRANE));
+    }
+}
+
+#[test]
+fn the_selection_does_not_fall_to_an_earlier_right_that_began_on_its_channel() {
+    let mut testbed = Testbed::start(1);
+    testbed.apply_change([
+        Operation::add_channel("workshop"),
+        Operation::join_channel("user-0", "workshop", false),
+    ]);
+    testbed.apply_change([Operation::move_user("user-0", "workshop", "crane")]);
+    testbed.apply_change([Operation::move_user("user-0", "crew", "workshop")]);
+    testbed.send_burst(100);
+    testbed.apply_change([Operation::leave_channel("user-0", "workshop")]);
+    assert_eq!(testbed.clients[TALKER].engine.get_talk_channel(), None);
+}

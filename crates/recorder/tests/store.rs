@@ -532,10 +532,38 @@ fn another_site_is_copied_only_if_it_alone_has_the_earlier_batches_of_a_relay() 
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn another_site_is_copied_after_a_restart_of_the_relay() {
-    let (frame_count, _) = copy_earlier_batches(1, SourceKind::Other, 0);
-    assert!(frame_count == 8, "known issue: frame_count is {frame_count}, expected 8");
+    assert_eq!(copy_earlier_batches(1, SourceKind::Other, 0), (8, true));
+}
+
+#[test]
+fn another_site_is_copied_although_the_relay_left_it_long_before() {
+    let (source_directory, _, credentials, mut source) = create_store();
+    let (_directory, _, _, mut target) = create_store();
+    let now_ms = START_MS + 3_600_000;
+    let earlier = build_frame(START_MS);
+    source.update_gaps(&earlier.coverage, &RecordSources::default(), Some(START_MS));
+    source.write_evidence(earlier, START_MS);
+    for time_ms in [now_ms - 600_000, now_ms - 300_000] {
+        let mut other_relay = build_frame(time_ms);
+        other_relay.coverage[0].relay = 5;
+        source.write_evidence(other_relay, time_ms);
+    }
+    let source = open_store(source_directory.path(), &credentials).unwrap();
+    write_frame(&mut target, now_ms, now_ms);
+    while let Some(until_ms) =
+        target.write_evidence(Evidence::default(), now_ms).backfill.get_position(NodeId(1))
+    {
+        let page = source.read_backfill_page(until_ms).unwrap();
+        let page = ReceivedPage {
+            page,
+            source: NodeId(1),
+            is_last_source: true,
+            source_kind: SourceKind::Other,
+        };
+        target.queue_backfill_page(page, now_ms);
+    }
+    assert_eq!(query_frames(&target).0[0], 0);
 }
 
 #[test]

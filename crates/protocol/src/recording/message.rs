@@ -192,6 +192,9 @@ pub struct BackfillPage {
     /// The sender has omitted records that fail verification.
     #[prost(bool, tag = 6)]
     pub has_damage: bool,
+    /// The end of the last batch of each relay that no longer selects the sender.
+    #[prost(btree_map = "uint32, int64", tag = 7)]
+    pub former_relays: std::collections::BTreeMap<u32, i64>,
 }
 
 /// Selects the records of an interval.

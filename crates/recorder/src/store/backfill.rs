@@ -39,7 +39,7 @@ pub enum BackfillProgress {
     Complete,
 }
 
-/// `relay` sent its batches before `until_ms` to other recorders, and none of this site has shown one.
+/// `relay` may have sent batches before `until_ms` to other recorders, and none of this site has shown one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RemoteHistory {
     relay: u32,
@@ -99,7 +99,16 @@ impl Store {
         let evidence = from_ms.map(|from_ms| self.read_records(from_ms..until_ms, |_| true));
         let (evidence, has_damage) = evidence.transpose()?.unwrap_or_default();
         let retention_days = self.retention.days;
-        Ok(BackfillPage { from_ms, until_ms, evidence, gap: None, retention_days, has_damage })
+        let former_relays = self.gap_tracker.former_relays.clone();
+        Ok(BackfillPage {
+            from_ms,
+            until_ms,
+            evidence,
+            gap: None,
+            retention_days,
+            has_damage,
+            former_relays,
+        })
     }
 
     /// A relay's restart is a gap on each recorder, so a page has records only if this store has a
@@ -189,7 +198,8 @@ impl Store {
             if let Some(history) =
                 remote_history.as_mut().filter(|_| source_kind != SourceKind::SameSite)
             {
-                history.is_found |= batches.iter().any(|batch| batch.relay == history.relay);
+                history.is_found |= page.former_relays.contains_key(&history.relay)
+                    || batches.iter().any(|batch| batch.relay == history.relay);
                 // A site that has lost both of its disks must not copy all other sites' recordings.
                 if !history.is_found && source_kind == SourceKind::Other {
                     position.take_if(|from_ms| *from_ms < history.until_ms.saturating_sub(PAGE_MS));
@@ -216,7 +226,7 @@ impl Store {
         {
             let start_ms = until_ms.max(self.time_ms);
             let earliest = evidence.coverage.iter().min_by_key(|batch| batch.from_ms);
-            let remote_history = earliest.filter(|batch| batch.first_number > 1).map(|batch| {
+            let remote_history = earliest.map(|batch| {
                 let until_ms = batch.from_ms.saturating_sub(MAX_START_SPREAD_MS);
                 RemoteHistory { relay: batch.relay, until_ms, is_found: false }
             });

@@ -65,6 +65,9 @@ struct LastBatch {
 pub(super) struct GapTracker {
     last_batches: BTreeMap<u32, LastBatch>,
     pub gaps: Vec<Gap>,
+    /// See `BackfillPage::former_relays`.
+    #[serde(default)]
+    pub former_relays: BTreeMap<u32, i64>,
 }
 
 impl GapTracker {
@@ -161,7 +164,10 @@ impl GapTracker {
                 let from_ms = last.silent_until_ms.replace(until_ms).unwrap_or(last.until_ms);
                 self.add_gap(&sources.partners, relay, from_ms, until_ms);
             }
-            self.last_batches.extend(is_silent.map(|_| (relay, last)));
+            match is_silent {
+                Some(_) => _ = self.last_batches.insert(relay, last),
+                None => _ = self.former_relays.insert(relay, last.until_ms),
+            }
         }
     }
 
@@ -189,6 +195,7 @@ impl Store {
             tracker.add_silent_relays(sources, time_ms - MAX_DELIVERY_DELAY_MS);
             tracker.reassign_gaps(&sources.partners);
             tracker.gaps.retain(|gap| gap.position_ms > time_ms - retention_ms);
+            tracker.former_relays.retain(|_, until_ms| *until_ms > time_ms - retention_ms);
         }
     }
 

@@ -23,6 +23,7 @@ mod recordings;
 #[cfg(test)]
 mod released_directory_tests;
 mod route_archive;
+mod route_archive_backfill;
 mod route_expiry;
 mod routes;
 mod scheduled_work;
@@ -167,6 +168,8 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     tracing::info!(name = &*node.name, %api_listen, is_disk_current, "control node started");
     let archived_server = server.clone();
     runtime.spawn_blocking(|| audit_archive::archive_old_records(archived_server));
+    let credentials_path = config.credentials.clone();
+    runtime.spawn(route_archive_backfill::backfill_periodically(server.clone(), credentials_path));
     let api_task = runtime.spawn(serve_api(server, listener, tls, shutdown_flag));
     driver.run_until(|| api_task.is_finished())?;
     let result = runtime.block_on(api_task)?;

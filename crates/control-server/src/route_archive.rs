@@ -9,7 +9,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use flate2::read::GzDecoder;
 use quayvox_control::AuditLog;
-use quayvox_evidence::Interval;
+use quayvox_evidence::{Interval, merge_intervals, subtract_intervals};
+use quayvox_node::files::write_private_file;
 use quayvox_routing::Revision;
 
 use crate::audit_archive::write_compressed_file;
@@ -17,6 +18,7 @@ use crate::recordings::route_history::find_dated_revision;
 use crate::state::NodeState;
 
 const DIRECTORY_NAME: &str = "route-archive";
+const COMPLETION_MARK_NAME: &str = "route-archive.complete";
 
 /// The file `LINEAGE_VERSION_FROM_UNTIL.gz`.
 struct LogCopy {
@@ -57,6 +59,49 @@ fn list_copies(data_directory: &Path) -> io::Result<Vec<LogCopy>> {
         Vec::from_iter(entries.iter().filter_map(|entry| LogCopy::from_path(entry.path())));
     copies.sort_by_key(|copy| copy.last_revision);
     Ok(copies)
+}
+
+pub fn list_file_names(data_directory: &Path) -> io::Result<Vec<String>> {
+    let copies = list_copies(data_directory)?;
+    Ok(copies.iter().filter_map(|copy| Some(copy.path.file_name()?.to_str()?.into())).collect())
+}
+
+/// Returns `None` unless `name` is that of a copy.
+fn parse_file_name(data_directory: &Path, name: &str) -> Option<LogCopy> {
+    let path = data_directory.join(DIRECTORY_NAME).join(name);
+    LogCopy::from_path(path).filter(|copy| copy.path.file_name() == Some(name.as_ref()))
+}
+
+pub fn read_file(data_directory: &Path, name: &str) -> io::Result<Vec<u8>> {
+    std::fs::read(parse_file_name(data_directory, name).ok_or(io::ErrorKind::NotFound)?.path)
+}
+
+/// Returns whether another node's file `name` has times that this node lacks. Once the archive was
+/// complete, it lacks older ones only because an operator has removed them.
+pub fn is_file_needed(data_directory: &Path, name: &str) -> io::Result<bool> {
+    let Some(offered) = parse_file_name(data_directory, name) else { return Ok(false) };
+    let own = merge_intervals(list_copies(data_directory)?.into_iter().map(|copy| copy.interval));
+    let was_complete = data_directory.join(COMPLETION_MARK_NAME).exists();
+    let start_ms = own.first().filter(|_| was_complete).map_or(i64::MIN, |first| first.start);
+    let interval = offered.interval;
+    Ok(interval.start >= start_ms && !subtract_intervals(&interval, &own).is_empty())
+}
+
+/// Stores another node's file, unless it is damaged.
+pub fn add_file(data_directory: &Path, name: &str, content: &[u8]) -> anyhow::Result<()> {
+    let copy = parse_file_name(data_directory, name).context("invalid file name")?;
+    io::copy(&mut GzDecoder::new(content), &mut io::sink()).context("the file is damaged")?;
+    std::fs::create_dir_all(data_directory.join(DIRECTORY_NAME))?;
+    Ok(write_private_file(&copy.path, content)?)
+}
+
+/// Call it when no other control node has a needed file.
+pub fn mark_complete(data_directory: &Path) -> anyhow::Result<()> {
+    let path = data_directory.join(COMPLETION_MARK_NAME);
+    if !(path.exists() || list_copies(data_directory)?.is_empty()) {
+        write_private_file(&path, b"")?;
+    }
+    Ok(())
 }
 
 /// Copies all segments of `audit`, if one before its newest `threshold` bytes is in no copy. So
@@ -110,4 +155,21 @@ pub fn add_archived_routes(
     }
     // Another control node may have an intact copy, and the log alone can give another channel.
     result.map(|()| extended.into())
+}
+
+#[test]
+fn a_file_is_needed_if_it_fills_a_gap_or_precedes_an_archive_that_was_never_complete() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    for name in ["1_20_100_200.gz", "1_40_300_400.gz"] {
+        write_compressed_file(&directory.join(DIRECTORY_NAME).join(name), b"").unwrap();
+    }
+    let names =
+        ["1_10_50_150.gz", "1_19_110_190.gz", "1_30_150_350.gz", "../1_30_150_350.gz", "notes"];
+    let find_needed = || names.map(|name| is_file_needed(directory, name).unwrap());
+    assert_eq!(find_needed(), [true, false, true, false, false]);
+    mark_complete(directory).unwrap();
+    assert_eq!(find_needed(), [false, false, true, false, false]);
+    assert!(add_file(directory, names[2], b"damaged").is_err());
+    assert_eq!(list_file_names(directory).unwrap().len(), 2);
 }

@@ -31,7 +31,8 @@ impl ControlApi for HttpsControlApi {
     }
 }
 
-fn build_client_config(addresses: &[SocketAddr], tls: &TlsCredentials) -> ClientConfig {
+/// The client authenticates with the certificate of `tls`.
+pub fn build_client_config(addresses: &[SocketAddr], tls: &TlsCredentials) -> ClientConfig {
     let TlsCredentials { ca_certificate, certificate, private_key } = tls.clone();
     let identity = Some((certificate, private_key));
     ClientConfig { identity, ..ClientConfig::new(addresses.into(), ca_certificate, None) }

@@ -17,7 +17,7 @@ pub mod waker;
 
 pub use clock::Clock;
 pub use config::NodeConfig;
-pub use control_api::HttpsControlApi;
+pub use control_api::{HttpsControlApi, build_client_config};
 pub use disk::Disk;
 pub use event_loop::EventLoop;
 pub use quayvox_transport::*;

@@ -15,6 +15,7 @@ mod recovery;
 mod renewal;
 mod rosters;
 mod rotation;
+mod route_archive;
 mod schedules;
 mod sessions;
 mod voice;
@@ -75,6 +76,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(renewal::build_router())
         .merge(rosters::build_router())
         .merge(rotation::build_router())
+        .merge(route_archive::build_router())
         .merge(schedules::build_router())
         .merge(sessions::build_router())
         .merge(voice::build_router())

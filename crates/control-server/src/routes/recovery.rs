@@ -82,6 +82,27 @@ async fn restore_backup(
     Ok(Json(Acknowledgement { version, lineage, key }))
 }
 
+/// The holder of the credentials of a control node that was not removed.
+pub(super) struct ControlNode;
+
+impl FromRequestParts<Arc<Server>> for ControlNode {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> HttpResult<Self> {
+        let peer = parts.extensions.get::<Peer>();
+        match peer.and_then(|peer| server.authorities.authenticate_peer(*peer)) {
+            Some(Identity::Control(node))
+                if !server.control.get_state().removed_nodes.contains(&node) =>
+            {
+                Ok(Self)
+            }
+            _ => {
+                Err(HttpError::new(ErrorCode::Forbidden, "this needs a control node's credentials"))
+            }
+        }
+    }
+}
+
 /// An admin according to this node's disk, however old, or the holder of a control node's
 /// credentials, since an empty disk has no tokens.
 struct Operator;
@@ -91,17 +112,11 @@ impl FromRequestParts<Arc<Server>> for Operator {
 
     async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> HttpResult<Self> {
         let state = server.control.get_state();
-        let identity = parts
-            .extensions
-            .get::<Peer>()
-            .and_then(|peer| server.authorities.authenticate_peer(*peer));
         let caller =
             get_bearer_token(parts).and_then(|token| authenticate_token(server, &state, token));
         let is_admin =
             caller.is_ok_and(|caller| caller.permissions.role() == control::AccessRole::Admin);
-        if is_admin
-            || matches!(identity, Some(Identity::Control(node)) if !state.removed_nodes.contains(&node))
-        {
+        if is_admin || ControlNode::from_request_parts(parts, server).await.is_ok() {
             return Ok(Self);
         }
         let message = "recovery needs an admin token that is on this node's disk, or a control node's \

@@ -77,6 +77,31 @@ fn audit_log_survives_the_replacement_of_every_control_node() {
 }
 
 #[test]
+fn a_control_node_with_a_new_disk_fetches_the_intact_files_of_the_route_archive() {
+    // An empty file, compressed with gzip.
+    const INTACT: [u8; 20] = [31, 139, 8, 0, 0, 0, 0, 0, 0, 3, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+    let mut cluster = DevCluster::start(&[]);
+    let file_names = ["1_20_100_200.gz", "1_40_200_300.gz"];
+    for (name, contents) in
+        [("control-0", [&INTACT[..], b"damaged"]), ("control-1", [b"damaged", &INTACT])]
+    {
+        let directory = cluster.get_node(name).data_dir.join("route-archive");
+        std::fs::create_dir(&directory).unwrap();
+        for (file_name, content) in file_names.iter().zip(contents) {
+            std::fs::write(directory.join(file_name), content).unwrap();
+        }
+    }
+    cluster.kill_node("control-2");
+    erase_disk(&cluster, "control-2");
+    cluster.restart_node("control-2");
+    let directory = &cluster.get_node("control-2").data_dir;
+    wait_until("the archive is complete", || directory.join("route-archive.complete").exists());
+    for file_name in file_names {
+        assert_eq!(std::fs::read(directory.join("route-archive").join(file_name)).unwrap(), INTACT);
+    }
+}
+
+#[test]
 fn every_change_is_acknowledged_during_a_rolling_restart() {
     let mut cluster = DevCluster::start(&[]);
     let names = [Role::Control, Role::Relay].map(|role| cluster.list_node_names(role)).concat();

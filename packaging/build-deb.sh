@@ -19,9 +19,11 @@ install -D -s "$binary" $root/usr/bin/quayvox
 install -D -t $root/DEBIAN "$packaging"/debian/{postinst,prerm,postrm}
 install -D -m 644 "$packaging/sysusers.conf" $root/usr/lib/sysusers.d/quayvox.conf
 install -D -m 644 "$packaging/sysctl.conf" $root/usr/lib/sysctl.d/60-quayvox.conf
-install -D -m 644 "$packaging/relay-realtime.conf" $root/usr/lib/systemd/system/quayvox-relay@.service.d/realtime.conf
+for name in datapath realtime; do
+    install -D -m 644 "$packaging/relay-$name.conf" "$root/usr/lib/systemd/system/quayvox-relay@.service.d/$name.conf"
+done
 install -D -m 644 "$packaging/debian/copyright" $documentation/copyright
-install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,headset-*.conf,port.toml}
+install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,headset-*.conf,port.toml,relay-xdp-receive.conf}
 cp -r "$packaging"/../{docs/*,scenarios} $documentation
 
 write_file() {

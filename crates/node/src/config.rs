@@ -70,24 +70,36 @@ pub struct RelaySection {
     /// Whether workers have bounded real-time priority. The default is true if the service manager
     /// grants it, as the package's unit does.
     pub realtime: Option<bool>,
-    pub backend: Backend,
-    /// The Ethernet interface of the `af_packet` and `af_xdp` back ends.
+    /// The default is `auto`, except in a local cluster, whose relays would compete for queues.
+    pub backend: Option<Backend>,
+    /// The Ethernet interface of a bypass; the default is the one that has the relay's address.
     pub interface: Option<String>,
+    /// Receives voice with `AF_XDP` too, which saves about a fifth of a busy relay's CPU time. It is
+    /// off because voice then skips the inbound firewall; turn it on when a relay is short of CPU.
+    /// See journal/relay-fast-path.md.
+    #[serde(skip_serializing_if = "is_default")]
+    pub xdp_receive: bool,
     /// A file to which the relay appends one JSON line for each revision that it applies.
     pub revision_log: Option<PathBuf>,
 }
 
-/// How a relay sends voice. The last two bypass the kernel's UDP and IP layers, which saves 21% and
-/// 33% of the CPU time of a large fan-out. They are off by default because they need CAP_NET_RAW and
-/// skip the host's firewall and IPsec; select one when a relay is short of CPU. See
-/// journal/relay-send-path.md.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// How a relay sends voice. See journal/relay-fast-path.md.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Backend {
-    #[default]
+    /// `AF_XDP` while that skips no firewall rule, NAT, IPsec or traffic shaping; otherwise sockets.
+    Auto,
     Socket,
+    /// Always skips the firewall, NAT and IPsec, but keeps traffic shaping and packet capture.
     AfPacket,
+    /// Always skips all of those.
     AfXdp,
+}
+
+impl std::fmt::Display for Backend {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 impl std::str::FromStr for Backend {

@@ -1,15 +1,16 @@
 //! The relay process: one coordinator thread, and workers that each own a socket and a forwarder.
 
 mod coordinator;
+pub mod datapath;
 mod load;
 mod mailbox;
 mod mesh;
 mod moderation;
 mod monitor;
 mod placement;
+mod privileges;
 mod realtime;
 mod revision_log;
-pub mod sender;
 mod settings;
 mod sockets;
 mod ticker;
@@ -29,14 +30,16 @@ use quayvox_node::{Clock, Credentials, Disk, EventLoop, NodeConfig, QuicTranspor
 use quayvox_relay::Coordinator;
 
 use crate::coordinator::{CoordinatorInput, CoordinatorThread};
+use crate::datapath::Datapath;
 use crate::mailbox::Mailbox;
 use crate::monitor::RelayMonitor;
 use crate::placement::Placement;
+pub use crate::privileges::Privileges;
 use crate::revision_log::RevisionLog;
 use crate::settings::Settings;
 
 /// Runs a relay until SIGINT or SIGTERM, then drains it and returns.
-pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
+pub fn run_relay(config: &NodeConfig, privileges: Privileges) -> anyhow::Result<()> {
     let shutdown_flag = register_shutdown_flag()?;
     let credentials = Credentials::load(&config.credentials)?;
     let settings = Settings::resolve(config, &credentials)?;
@@ -52,13 +55,18 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
     let (disk, disk_state) = Disk::open(&config.data_dir, &config.runtime_dir, &owner)?;
     abort_on_panic();
     let revision_log = config.relay.revision_log.as_deref().map(RevisionLog::open).transpose()?;
-    let sockets = sockets::bind_socket_group(settings.listen, settings.relay.worker_count)?;
+    let (section, listen, worker_count) =
+        (config.relay.clone(), settings.listen, settings.relay.worker_count);
+    let (datapath, sockets) = privileges.run_once(move || {
+        let mut sockets = sockets::bind_socket_group(listen, worker_count)?;
+        anyhow::Ok((Datapath::open(&section, std::mem::take(&mut sockets.voice))?, sockets))
+    })?;
+    let (ports, datapath) = datapath.start()?;
     let mut event_loop = EventLoop::new(clock, sockets.quic, transport, disk)?;
     event_loop.disable_memory_release();
 
     let mailbox = Mailbox::new(event_loop.get_waker());
-    let (unstarted_workers, workers) =
-        worker::create_workers(&settings, sockets.voice, clock, &mailbox)?;
+    let (unstarted_workers, workers) = worker::create_workers(&settings, ports, clock, &mailbox)?;
     let threads = worker_thread::spawn_threads(
         unstarted_workers,
         &placement.worker_cpus,
@@ -84,6 +92,7 @@ pub fn run_relay(config: &NodeConfig) -> anyhow::Result<()> {
             data_directory: config.data_dir.clone(),
             coordinator: mailbox.clone(),
             gateway,
+            datapath,
             workers: workers.clone(),
         };
         spawn_monitoring_server(address, Arc::new(monitor))?;

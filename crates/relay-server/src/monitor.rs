@@ -1,14 +1,16 @@
 //! Answers the monitoring endpoints by querying each thread, which also proves that it runs.
 
 use std::collections::BTreeMap;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use quayvox_node::config::Backend;
 use quayvox_node::monitoring::{Metric, Monitor, build_transport_metrics};
 use quayvox_relay::{Counters, RelayStatus};
 use serde_json::json;
 
 use crate::coordinator::{CoordinatorInput, CoordinatorReport};
+use crate::datapath::DatapathState;
 use crate::mailbox::Mailbox;
 use crate::worker::{WorkerInput, WorkerReport};
 
@@ -19,6 +21,7 @@ pub(crate) struct RelayMonitor {
     pub data_directory: std::path::PathBuf,
     pub coordinator: Mailbox<CoordinatorInput>,
     pub gateway: quayvox_gateway::SharedStatistics,
+    pub datapath: Arc<DatapathState>,
     pub workers: Vec<Mailbox<WorkerInput>>,
 }
 
@@ -45,9 +48,13 @@ impl RelayMonitor {
         let workers = workers.collect::<Result<Vec<_>, _>>()?;
         let sum = |get_count: fn(&WorkerReport) -> u64| workers.iter().map(get_count).sum();
         let counters: Counters = workers.iter().map(|worker| &worker.counters).sum();
-        let shell_totals = [("bypass_datagrams_sent", sum(|worker| worker.sender.bypass_count))];
+        let shell_totals = [
+            ("bypass_datagrams_sent", sum(|worker| worker.sender.bypass_count)),
+            ("bypass_datagrams_received", sum(|worker| worker.received_bypass_count)),
+        ];
         let shell_drops = [
             ("send_error", sum(|worker| worker.sender.error_count)),
+            ("xdp_socket_full", sum(|worker| worker.xdp_drop_count)),
             ("worker_ring_full", sum(|worker| worker.mesh_drop_count)),
         ];
         let shell_drops = self.gateway.get_statistics().iter_drop_counts().chain(shell_drops);
@@ -67,6 +74,14 @@ impl Monitor for RelayMonitor {
         metrics.extend(convert_status(&report.coordinator.status));
         let tunnel_count = self.gateway.get_statistics().tunnel_count as f64;
         metrics.push(Metric::new_gauge("relay_browser_tunnels", "Open tunnels", tunnel_count));
+        let datapath = self.datapath.get_status();
+        metrics.extend([("send", datapath.send), ("receive", datapath.receive)].map(
+            |(direction, path)| {
+                let value = f64::from(path != Backend::Socket);
+                Metric::new_gauge("relay_bypass", "1 while voice bypasses the UDP sockets", value)
+                    .with_label("direction", direction)
+            },
+        ));
         metrics.extend(report.totals.into_iter().map(|(event, count)| {
             Metric::new_counter("relay_events", "Datagrams, frames, repairs and takeovers", count)
                 .with_label("event", event)
@@ -101,6 +116,7 @@ impl Monitor for RelayMonitor {
         let mut status = json!(report.coordinator.status);
         status["name"] = json!(self.name);
         status["transport"] = json!(report.coordinator.transport);
+        status["datapath"] = json!(self.datapath.get_status());
         status["counters"] = json!(report.totals);
         status["drops"] = json!(report.drops);
         status

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use quayvox_node::config::Backend;
 use quayvox_node::{ClusterKeyring, Credentials, NodeConfig};
 use quayvox_protocol::transport::Identity;
 use quayvox_relay::RelayConfig;
@@ -17,8 +16,6 @@ pub(crate) struct Settings {
     pub keyring: Arc<ClusterKeyring>,
     pub listen: SocketAddr,
     pub batch_interval: Option<Duration>,
-    pub backend: Backend,
-    pub interface: Option<String>,
 }
 
 impl Settings {
@@ -56,8 +53,6 @@ impl Settings {
             keyring,
             listen,
             batch_interval: config.relay.batch_interval_us.map(Duration::from_micros),
-            backend: config.relay.backend,
-            interface: config.relay.interface.clone(),
         })
     }
 }

@@ -1,11 +1,9 @@
 //! One forwarder with its socket and queues. One thread at a time owns it.
 
 use std::io;
-use std::net::UdpSocket;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
 use std::sync::mpsc;
 
-use quayvox_node::udp::ReceiveBatch;
 use quayvox_node::{Clock, Waker};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
@@ -13,14 +11,11 @@ use quayvox_relay::{Counters, Forwarder, WorkerCommand};
 use smallvec::SmallVec;
 
 use crate::coordinator::CoordinatorInput;
+use crate::datapath::{Port, Receiver, SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, SendCounters, Sender};
 use crate::mailbox::Mailbox;
 use crate::mesh::{MeshPort, create_mesh};
-use crate::sender::{SEND_BATCH_SIZE, SEND_RETRY_INTERVAL, SendCounters, Sender, create_senders};
 use crate::settings::Settings;
 
-/// Several times `SEND_BATCH_SIZE`, so that under overload work waits in the forwarder, which can
-/// merge and prioritize it, and not in the socket. See journal/relay-overload.md.
-const RECEIVE_BATCH_SIZE: usize = 256;
 /// Bounds the time for which a burst of new sessions or snapshots delays voice.
 const INPUT_BATCH_SIZE: usize = 16;
 /// A worker is overloaded after this many consecutive full receive batches, or about 5 ms.
@@ -36,27 +31,27 @@ pub(crate) enum WorkerInput {
 pub(crate) struct WorkerReport {
     pub counters: Counters,
     pub sender: SendCounters,
+    pub received_bypass_count: u64,
+    pub xdp_drop_count: u64,
     pub mesh_drop_count: u64,
 }
 
-/// Returns a worker and its mailbox for each of `sockets`.
+/// Returns a worker and its mailbox for each of `ports`.
 pub(crate) fn create_workers(
     settings: &Settings,
-    sockets: Vec<UdpSocket>,
+    ports: Vec<Port>,
     clock: Clock,
     coordinator: &Mailbox<CoordinatorInput>,
 ) -> anyhow::Result<(Vec<Worker>, Vec<Mailbox<WorkerInput>>)> {
-    let wakers = sockets.iter().map(|_| Waker::new()).collect::<io::Result<Vec<_>>>()?;
-    let senders = create_senders(settings.backend, settings.interface.as_deref(), &sockets)?;
-    let parts = sockets.into_iter().zip(senders).zip(create_mesh(&wakers));
-    let workers = parts.enumerate().map(|(index, ((socket, sender), mesh))| {
+    let wakers = ports.iter().map(|_| Waker::new()).collect::<io::Result<Vec<_>>>()?;
+    let parts = ports.into_iter().zip(create_mesh(&wakers));
+    let workers = parts.enumerate().map(|(index, (Port { sender, receiver }, mesh))| {
         let inputs = Mailbox::new(wakers[index].clone());
         let worker = Worker {
             index,
             forwarder: Forwarder::new(&settings.relay, index, clock.now()),
             clock,
-            socket,
-            receive_batch: ReceiveBatch::new(RECEIVE_BATCH_SIZE),
+            receiver,
             sender,
             waker: wakers[index].clone(),
             inputs: inputs.clone(),
@@ -82,8 +77,7 @@ pub(crate) struct Worker {
     pub waker: Waker,
     forwarder: Forwarder,
     clock: Clock,
-    socket: UdpSocket,
-    receive_batch: ReceiveBatch,
+    receiver: Receiver,
     sender: Sender,
     inputs: Mailbox<WorkerInput>,
     mesh: MeshPort,
@@ -122,7 +116,7 @@ impl Worker {
             round.has_backlog |= self.is_timer_due(now);
         }
         self.notify_threads();
-        for _ in 0..RECEIVE_BATCH_SIZE / SEND_BATCH_SIZE {
+        for _ in 0..Receiver::BATCH_SIZE / SEND_BATCH_SIZE {
             let now = self.clock.now();
             let mut call_count = 0;
             let poll_transmit = |buffer: &mut [u8]| {
@@ -132,7 +126,7 @@ impl Worker {
                 call_count += 1;
                 self.forwarder.poll_transmit(now, buffer)
             };
-            if self.sender.send(&self.socket, now, poll_transmit) < SEND_BATCH_SIZE {
+            if self.sender.send(now, poll_transmit) < SEND_BATCH_SIZE {
                 return;
             } else if self.full_batch_count == 0 && !self.forwarder.is_overloaded(now) {
                 break;
@@ -145,8 +139,8 @@ impl Worker {
         self.forwarder.has_slack(now)
     }
 
-    pub fn get_socket(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+    pub fn iter_sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.receiver.iter_sockets()
     }
 
     pub fn get_deadline(&self, now: LocalTime) -> Option<LocalTime> {
@@ -170,6 +164,8 @@ impl Worker {
                     let _ = reply.send(WorkerReport {
                         counters: *self.forwarder.get_counters(),
                         sender: self.sender.get_counters(),
+                        received_bypass_count: self.receiver.bypass_count,
+                        xdp_drop_count: self.receiver.read_drop_count(),
                         mesh_drop_count: self.mesh.dropped_count,
                     });
                 }
@@ -179,14 +175,14 @@ impl Worker {
     }
 
     fn receive_datagrams(&mut self) -> io::Result<usize> {
-        let mut datagrams = self.receive_batch.receive(&self.socket)?;
-        let (count, now) = (datagrams.len(), self.clock.now());
+        let (count, mut datagrams) = self.receiver.receive()?;
+        let now = self.clock.now();
         self.full_batch_count =
-            if count == RECEIVE_BATCH_SIZE { self.full_batch_count + 1 } else { 0 };
+            if count >= Receiver::BATCH_SIZE { self.full_batch_count + 1 } else { 0 };
         if self.full_batch_count >= OVERLOAD_BATCH_COUNT {
             self.forwarder.report_overload(now);
         }
-        while datagrams.len() > 0 {
+        for _ in 0..count.div_ceil(Forwarder::PREFETCH_COUNT) {
             let chunk: SmallVec<[_; Forwarder::PREFETCH_COUNT]> =
                 datagrams.by_ref().take(Forwarder::PREFETCH_COUNT).collect();
             self.forwarder.prefetch_input(chunk.iter().map(|(_, datagram)| &**datagram));

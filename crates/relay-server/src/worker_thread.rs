@@ -155,7 +155,7 @@ impl WorkerThread {
         let now = self.clock.now();
         let deadlines = self.workers.iter().filter_map(|worker| worker.get_deadline(now));
         let wakers = self.workers.iter().map(|worker| &worker.waker);
-        let sockets = self.workers.iter().map(Worker::get_socket);
+        let sockets = self.workers.iter().flat_map(Worker::iter_sockets);
         Waker::wait_for_any(wakers, sockets, deadlines.fold(now + MAX_WAIT, Ord::min) - now)
     }
 }

@@ -45,7 +45,7 @@ fn invalid_configuration_names_field_and_value() {
     for (credentials, settings, expected_error) in [
         (&relay, "relay.workers = 0", "relay.workers must be in 1..=64, got 0"),
         (&relay, "relay.batch_interval_us = 9000", "must be in 0..=5000, got 9000"),
-        (&relay, "listen = '127.0.0.1:0'\nrelay.backend = 'af_xdp'", "relay.interface must be set"),
+        (&relay, "listen = '127.0.0.1:0'\nrelay.backend = 'af_xdp'", "lo is not an Ethernet"),
         (&relay, "", "cannot bind UDP address"),
         (&control, "", "credentials must belong to a relay"),
     ] {

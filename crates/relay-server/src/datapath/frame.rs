@@ -1,8 +1,11 @@
 //! Ethernet, IP and UDP headers.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 
-use etherparse::{IpDscp, IpHeaders, IpNumber, Ipv4Header, Ipv6Header, PacketBuilder};
+use etherparse::{
+    Ethernet2Header, IpDscp, IpHeaders, IpNumber, IpSlice, Ipv4Header, Ipv6Header, PacketBuilder,
+    UdpSlice,
+};
 use quayvox_node::udp::VOICE_TRAFFIC_CLASS;
 
 const HOP_LIMIT: u8 = 64;
@@ -52,4 +55,24 @@ impl NextHop {
             .write_to_slice(frame, payload)
             .ok()
     }
+}
+
+/// Returns the source and the payload of the UDP datagram in an untagged `frame`. It verifies no
+/// checksum, because voice is authenticated.
+#[inline]
+pub(super) fn parse_frame(
+    frame: &mut [u8],
+    interface_index: u32,
+) -> Option<(SocketAddr, &mut [u8])> {
+    let packet = IpSlice::from_slice(frame.get(Ethernet2Header::LEN..)?).ok()?;
+    let datagram = UdpSlice::from_slice(packet.payload().payload).ok()?;
+    let source = match packet.source_addr() {
+        IpAddr::V6(ip) if ip.is_unicast_link_local() => {
+            SocketAddrV6::new(ip, datagram.source_port(), 0, interface_index).into()
+        }
+        ip => (ip, datagram.source_port()).into(),
+    };
+    let payload = datagram.payload();
+    let (offset, length) = (payload.as_ptr().addr() - frame.as_ptr().addr(), payload.len());
+    Some((source, &mut frame[offset..][..length]))
 }

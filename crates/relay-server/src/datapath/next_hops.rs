@@ -1,13 +1,13 @@
 //! One worker's cache of next hops, which the resolver thread fills.
 
 use std::net::IpAddr;
-use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
 use rustc_hash::FxHashMap;
 
 use super::frame::NextHop;
+use crate::mailbox::Mailbox;
 
 /// One datagram per interval takes the UDP socket, which makes the kernel verify the neighbour.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
@@ -36,19 +36,19 @@ struct Entry {
 pub(super) struct NextHopCache {
     worker_index: usize,
     entries: FxHashMap<IpAddr, Entry>,
-    requests: Sender<Request>,
-    updates: Receiver<Update>,
+    requests: Mailbox<Request>,
+    updates: Mailbox<Update>,
     eviction_time: LocalTime,
 }
 
 impl NextHopCache {
-    pub fn new(worker_index: usize, requests: Sender<Request>, updates: Receiver<Update>) -> Self {
+    pub fn new(worker_index: usize, requests: Mailbox<Request>, updates: Mailbox<Update>) -> Self {
         let (entries, eviction_time) = Default::default();
         Self { worker_index, entries, requests, updates, eviction_time }
     }
 
     pub fn apply_updates(&mut self) {
-        for update in self.updates.try_iter() {
+        while let Some(update) = self.updates.try_pop_input() {
             match update {
                 Update::Resolved(destination, next_hop) => {
                     self.entries.entry(destination).and_modify(|entry| entry.next_hop = next_hop);
@@ -71,7 +71,7 @@ impl NextHopCache {
         let next_hop = previous.and_then(|entry| entry.next_hop);
         let entry = Entry { next_hop, request_time: now, is_first_request: previous.is_none() };
         self.entries.insert(destination, entry);
-        let _ = self.requests.send(Request { worker_index: self.worker_index, destination });
+        self.requests.send_without_waking(Request { worker_index: self.worker_index, destination });
         if now >= self.eviction_time {
             self.eviction_time = now + EVICTION_INTERVAL;
             self.entries.retain(|_, entry| now < entry.request_time + EVICTION_INTERVAL);

@@ -1,24 +1,19 @@
-//! The paths by which a worker's datagrams leave the host. All of them receive on the UDP socket.
+//! One worker's send path.
 
-mod frame;
-mod netlink;
-mod next_hops;
-mod packet;
-mod resolver;
-mod xdp;
-
+use std::io;
 use std::net::UdpSocket;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
-use next_hops::NextHopCache;
-use packet::PacketSocket;
-use quayvox_node::config::Backend;
+use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use quayvox_node::udp::SendBatch;
 use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
 use smallvec::SmallVec;
-use xdp::XdpSocket;
+use socket2::Socket;
+
+use super::DatapathState;
+use super::next_hops::NextHopCache;
 
 /// Small enough that a worker reads its socket several times during a large fan-out.
 pub const SEND_BATCH_SIZE: usize = 32;
@@ -34,10 +29,11 @@ pub struct SendCounters {
 }
 
 /// A socket that takes whole Ethernet frames.
-trait FrameSocket: Send {
+pub(super) trait FrameSocket: Send {
     /// Sends the frames that `write_frame` writes, until it returns no length or the socket is
     /// full. `write_frame` yields at most `SEND_BATCH_SIZE` frames.
     fn send_frames(&mut self, write_frame: &mut dyn FnMut(&mut [u8]) -> Option<usize>);
+    fn get_socket(&self) -> &Socket;
     fn get_error_count(&self) -> u64;
     fn has_backlog(&self) -> bool {
         false
@@ -48,61 +44,52 @@ struct Bypass {
     frames: Box<dyn FrameSocket>,
     next_hops: NextHopCache,
     payloads: Vec<u8>,
+    state: Arc<DatapathState>,
+    obeys_host_policy: bool,
 }
 
-/// One worker's send path.
 pub struct Sender {
+    socket: Arc<UdpSocket>,
     batch: SendBatch,
     bypass: Option<Box<Bypass>>,
     counters: SendCounters,
 }
 
-/// Returns one sender for each of `sockets`, which must share one local address.
-pub fn create_senders(
-    backend: Backend,
-    interface: Option<&str>,
-    sockets: &[UdpSocket],
-) -> anyhow::Result<Vec<Sender>> {
-    type OpenSocket = fn(u32) -> std::io::Result<Box<dyn FrameSocket>>;
-    let (open_socket, requirements): (OpenSocket, _) = match backend {
-        Backend::Socket => return Ok(sockets.iter().map(|_| Sender::new(None)).collect()),
-        Backend::AfPacket => (|index| Ok(Box::new(PacketSocket::open(index)?)), "CAP_NET_RAW"),
-        Backend::AfXdp => (
-            |index| Ok(Box::new(XdpSocket::open(index)?)),
-            "CAP_NET_RAW, and 2 MiB of locked memory and one free device queue per worker",
-        ),
-    };
-    let interface =
-        interface.context("relay.interface must be set unless relay.backend is \"socket\"")?;
-    let interface_index = nix::net::if_::if_nametoindex(interface).with_context(|| {
-        format!("relay.interface must name a network interface, got {interface:?}")
-    })?;
-    let caches = resolver::spawn_resolver(interface_index, sockets[0].local_addr()?, sockets.len())
-        .with_context(|| format!("cannot use relay.interface {interface:?}"))?;
-    let create_sender = |next_hops| {
-        let frames = open_socket(interface_index).with_context(|| {
-            format!("cannot open relay.backend on {interface:?}; it needs {requirements}")
-        })?;
-        let payloads = vec![0; SEND_BATCH_SIZE * MAX_DATAGRAM_SIZE];
-        Ok(Sender::new(Some(Box::new(Bypass { frames, next_hops, payloads }))))
-    };
-    caches.into_iter().map(create_sender).collect()
-}
-
 impl Sender {
-    fn new(bypass: Option<Box<Bypass>>) -> Self {
-        Self { batch: SendBatch::new(SEND_BATCH_SIZE), bypass, counters: SendCounters::default() }
+    pub(super) fn new(socket: Arc<UdpSocket>) -> Self {
+        let batch = SendBatch::new(SEND_BATCH_SIZE);
+        Self { socket, batch, bypass: None, counters: SendCounters::default() }
+    }
+
+    pub(super) fn set_bypass(
+        &mut self,
+        frames: Box<dyn FrameSocket>,
+        next_hops: NextHopCache,
+        state: Arc<DatapathState>,
+        obeys_host_policy: bool,
+    ) -> io::Result<()> {
+        // A VLAN interface derives the priority in its tag from this.
+        let priority = getsockopt(&self.socket, sockopt::Priority)?;
+        setsockopt(frames.get_socket(), sockopt::Priority, &priority)?;
+        let payloads = vec![0; SEND_BATCH_SIZE * MAX_DATAGRAM_SIZE];
+        self.bypass =
+            Some(Box::new(Bypass { frames, next_hops, payloads, state, obeys_host_policy }));
+        Ok(())
     }
 
     /// Sends up to `SEND_BATCH_SIZE` datagrams that `poll_transmit` writes, and returns their number.
     pub fn send(
         &mut self,
-        socket: &UdpSocket,
         now: LocalTime,
         mut poll_transmit: impl FnMut(&mut [u8]) -> Option<Transmit>,
     ) -> usize {
-        let Some(Bypass { frames, next_hops, payloads }) = self.bypass.as_deref_mut() else {
-            return self.batch.send(socket, poll_transmit);
+        if let Some(bypass) = self.bypass.take_if(|bypass| bypass.state.has_fallen_back()) {
+            self.counters.error_count += bypass.frames.get_error_count();
+        }
+        let Some(Bypass { frames, next_hops, payloads, state, obeys_host_policy }) =
+            self.bypass.as_deref_mut()
+        else {
+            return self.batch.send(&*self.socket, poll_transmit);
         };
         let mut datagrams = SmallVec::<[_; SEND_BATCH_SIZE]>::new();
         let mut buffer = &mut payloads[..];
@@ -127,8 +114,12 @@ impl Sender {
                     self.counters.bypass_count += 1;
                     return Some(size);
                 }
-                self.counters.error_count +=
-                    u64::from(socket.send_to(payload, destination).is_err());
+                let Err(error) = self.socket.send_to(payload, destination) else { continue };
+                self.counters.error_count += 1;
+                // This also reveals a filter that sends no notification, such as a cgroup's.
+                if *obeys_host_policy && error.raw_os_error() == Some(libc::EPERM) {
+                    state.fall_back(format!("a firewall has refused a datagram to {destination}"));
+                }
             }
             None
         };

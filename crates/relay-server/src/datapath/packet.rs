@@ -1,4 +1,4 @@
-//! A transmit-only `AF_PACKET` socket.
+//! A transmit-only `AF_PACKET` socket, and system calls for raw sockets.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -7,7 +7,7 @@ use nix::errno::Errno;
 use quayvox_node::udp::{SendBatch, enlarge_send_buffer};
 use socket2::{Domain, Socket, Type};
 
-use super::{FrameSocket, SEND_BATCH_SIZE};
+use super::sender::{FrameSocket, SEND_BATCH_SIZE};
 
 pub(super) struct PacketSocket {
     socket: Socket,
@@ -38,6 +38,10 @@ impl FrameSocket for PacketSocket {
         self.batch.send_frames(&self.socket, write_frame);
     }
 
+    fn get_socket(&self) -> &Socket {
+        &self.socket
+    }
+
     fn get_error_count(&self) -> u64 {
         self.batch.get_error_count()
     }
@@ -54,4 +58,34 @@ pub(super) fn bind_raw_socket<Address>(socket: &Socket, address: &Address) -> io
     // SAFETY: the kernel reads `size_of::<Address>()` bytes at `pointer`, and validates them.
     Errno::result(unsafe { libc::bind(socket.as_raw_fd(), pointer, size_of::<Address>() as _) })?;
     Ok(())
+}
+
+pub(super) fn set_option<Value>(
+    socket: &Socket,
+    level: i32,
+    option: i32,
+    value: &Value,
+) -> io::Result<()> {
+    let (pointer, size) = (std::ptr::from_ref(value).cast(), size_of::<Value>() as _);
+    // SAFETY: the kernel reads `size` bytes at `pointer`, and validates them.
+    Errno::result(unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, pointer, size) })?;
+    Ok(())
+}
+
+/// # Safety
+///
+/// Any bytes must be a valid `Value`.
+pub(super) unsafe fn get_option<Value>(
+    socket: &Socket,
+    level: i32,
+    option: i32,
+) -> io::Result<Value> {
+    // SAFETY: the caller guarantees that zero is valid.
+    let mut value: Value = unsafe { std::mem::zeroed() };
+    let (mut size, pointer) = (size_of::<Value>() as _, (&raw mut value).cast());
+    // SAFETY: the kernel writes at most `size` bytes at `pointer`.
+    Errno::result(unsafe {
+        libc::getsockopt(socket.as_raw_fd(), level, option, pointer, &mut size)
+    })?;
+    Ok(value)
 }

@@ -25,24 +25,13 @@ impl Cpus {
         Ok(quayvox_node::process::set_affinity(&self.0)?)
     }
 
-    /// Returns the hexadecimal mask that sysfs expects.
-    pub fn format_mask(&self) -> String {
-        let mut words = vec![0u32; self.0.iter().max().map_or(1, |cpu| cpu / 32 + 1)];
-        self.0.iter().for_each(|cpu| words[cpu / 32] |= 1 << (cpu % 32));
-        words.iter().rev().map(|word| format!("{word:08x}")).collect::<Vec<_>>().join(",")
-    }
-
-    /// Returns the packets that the kernel dropped because a CPU's receive queue was full.
-    pub fn count_backlog_drops(&self) -> anyhow::Result<u64> {
-        let mut drop_count = 0;
-        for line in std::fs::read_to_string("/proc/net/softnet_stat")?.lines() {
-            let parse_column =
-                |index| u64::from_str_radix(line.split(' ').nth(index).unwrap_or_default(), 16);
-            if self.0.contains(&(parse_column(12)? as usize)) {
-                drop_count += parse_column(1)?;
-            }
-        }
-        Ok(drop_count)
+    /// Calls `action` on these CPUs. Threads and processes that it starts stay there.
+    pub fn run_confined<T>(&self, action: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let original = Self(quayvox_node::process::get_affinity()?);
+        self.set_affinity()?;
+        let result = action();
+        original.set_affinity()?;
+        result
     }
 
     /// Returns a counter of the time for which these CPUs were not idle, with an arbitrary origin.
@@ -73,8 +62,24 @@ impl Cpus {
     }
 }
 
-/// Returns the CPU time of the main thread of `process_id`.
-pub fn read_main_thread_time(process_id: u32) -> anyhow::Result<Duration> {
-    let text = std::fs::read_to_string(format!("/proc/{process_id}/schedstat"))?;
+pub fn read_thread_time(thread_id: u32) -> anyhow::Result<Duration> {
+    let text = std::fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/schedstat"))?;
     Ok(Duration::from_nanos(text.split(' ').next().unwrap_or_default().parse()?))
+}
+
+/// Returns the id of each thread of `process_id`, with "main", "worker" or "other".
+pub fn list_threads(process_id: u32) -> anyhow::Result<Vec<(&'static str, u32)>> {
+    let mut threads = Vec::new();
+    for entry in std::fs::read_dir(format!("/proc/{process_id}/task"))?.flatten() {
+        let thread_id = entry.file_name().to_string_lossy().parse()?;
+        let role = match std::fs::read_to_string(entry.path().join("comm")) {
+            // The thread has just exited.
+            Err(_) => continue,
+            Ok(_) if thread_id == process_id => "main",
+            Ok(name) if name.starts_with("worker-") => "worker",
+            Ok(_) => "other",
+        };
+        threads.push((role, thread_id));
+    }
+    Ok(threads)
 }

@@ -1,13 +1,12 @@
-//! Runs voice servers in one network namespace and their clients in another, and checks and times
-//! each delivery. docs/benchmarks.md describes the method.
+//! Runs voice servers and their clients in separate network namespaces, and measures the servers'
+//! CPU time and each checked delivery. docs/benchmarks.md describes the method.
 
-mod client_pool;
-mod cpus;
-mod delivery;
-pub mod experiments;
-mod measurement;
+pub mod capacity;
+pub mod clients;
+pub mod cpus;
+pub mod faults;
 pub mod network;
-mod reception;
-mod servers;
-mod session;
-mod workload;
+mod population;
+mod report;
+pub mod servers;
+mod testbed;

@@ -1,21 +1,35 @@
-//! Two private network namespaces, joined by a veth pair. They have no route to any other network,
-//! and the kernel removes them when their last user exits.
+//! Private network namespaces: a router, which also holds the clients, and a veth pair to each host.
+//! They reach no other network, and the kernel removes them when their last user exits.
 
 use std::fs::File;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::os::fd::AsRawFd;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
 use nix::sched::{CloneFlags, setns, unshare};
 
-/// The name of both ends of the veth pair.
+/// The name of each host's interface.
 pub const INTERFACE: &str = "veth0";
-pub const SERVER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
-/// The server reaches all clients through this address.
-pub const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 2);
+pub const ROUTER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 2);
+pub const ROUTER_IPV6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 2);
+pub const HOST_MAC: [u8; 6] = [2, 0, 0, 0, 0, 1];
+pub const ROUTER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 2];
 const CLIENT_NETWORK: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 0);
 const CURRENT_NAMESPACE: &str = "/proc/thread-self/ns/net";
+
+pub const fn get_host_ip(host_index: usize) -> Ipv4Addr {
+    Ipv4Addr::new(198, 18, host_index as u8, 1)
+}
+
+pub fn get_host_ipv6(host_index: usize) -> Ipv6Addr {
+    Ipv6Addr::new(0x2001, 0xdb8, host_index as u16, 0, 0, 0, 0, 1)
+}
+
+/// Returns the name of the router's interface to a host.
+pub fn format_router_interface(host_index: usize) -> String {
+    format!("host{host_index}")
+}
 
 /// Each client has its own address, as on a real network.
 pub fn get_client_ip(client_index: usize) -> Ipv4Addr {
@@ -27,12 +41,14 @@ pub fn get_client_index(ip: Ipv4Addr) -> usize {
     ip.to_bits().wrapping_sub(get_client_ip(0).to_bits()) as usize
 }
 
-pub struct UdpCounters {
-    /// Includes the datagrams that no socket took.
-    pub received_count: u64,
-    /// Received datagrams that were dropped, usually because a socket's buffer was full.
-    pub error_count: u64,
-    pub sent_count: u64,
+/// `text` is the content of `/proc/net/snmp`.
+pub fn parse_counter(text: &str, protocol: &str, name: &str) -> anyhow::Result<u64> {
+    let prefix = format!("{protocol}: ");
+    let mut rows = text.lines().filter_map(|line| line.strip_prefix(&prefix));
+    let [names, values] = [(); 2].map(|()| rows.next().unwrap_or_default().split(' '));
+    let (_, value) = (names.zip(values).find(|(other, _)| *other == name))
+        .with_context(|| format!("the kernel has no counter {name} of {protocol}"))?;
+    Ok(value.parse()?)
 }
 
 pub struct Namespace(File);
@@ -47,26 +63,6 @@ impl Namespace {
         thread.join().expect("the thread does not panic")
     }
 
-    /// Creates a namespace in which each packet to its own address, `SERVER_IP`, crosses a veth pair.
-    pub fn create_hairpin(queue_count: usize) -> anyhow::Result<Self> {
-        const PEER_MAC: &str = "02:00:00:00:00:02";
-        let namespace = Self::create()?;
-        let queues = format!("numtxqueues {queue_count} numrxqueues {queue_count}");
-        namespace.run_script(&format!(
-            "sysctl -q net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.rp_filter=0
-            sysctl -q net.ipv4.conf.default.rp_filter=0
-            ip link add {INTERFACE} {queues} type veth peer name veth1 address {PEER_MAC} {queues}
-            for device in lo {INTERFACE} veth1; do ip link set $device up; done
-            ip address add {SERVER_IP}/24 dev {INTERFACE}
-            ip neighbour add {GATEWAY_IP} lladdr {PEER_MAC} dev {INTERFACE}
-            ip route add {SERVER_IP} via {GATEWAY_IP} table 1
-            ip rule add priority 1 iif lo to {SERVER_IP} lookup 1
-            ip rule add priority 2 lookup local
-            ip rule delete priority 0"
-        ))?;
-        Ok(namespace)
-    }
-
     /// Runs `action` in this namespace. Sockets, threads and processes that it creates stay there.
     pub fn run_inside<T>(&self, action: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
         let original = File::open(CURRENT_NAMESPACE)?;
@@ -76,61 +72,68 @@ impl Namespace {
         result
     }
 
-    /// Returns the sums over IPv4 and IPv6.
-    pub fn read_udp_counters(&self) -> anyhow::Result<UdpCounters> {
-        let read_file = |name| {
-            self.run_inside(|| {
-                Ok(std::fs::read_to_string(format!("/proc/thread-self/net/{name}"))?)
-            })
-        };
-        let (ipv4_text, ipv6_text) = (read_file("snmp")?, read_file("snmp6")?);
-        let ipv4_line = ipv4_text.lines().rev().find_map(|line| line.strip_prefix("Udp: "));
-        let ipv4_counts = ipv4_line.unwrap_or_default().split(' ').flat_map(str::parse::<u64>);
-        let ipv6_lines = ipv6_text.lines().filter(|line| line.starts_with("Udp6"));
-        let ipv6_counts = ipv6_lines.flat_map(str::split_whitespace).flat_map(str::parse::<u64>);
-        let counts: Vec<_> = ipv4_counts.zip(ipv6_counts).map(|(ipv4, ipv6)| ipv4 + ipv6).collect();
-        let &[delivered_count, unbound_count, error_count, sent_count] =
-            counts.first_chunk().context("the kernel reports no UDP counters")?;
-        let received_count = delivered_count + unbound_count + error_count;
-        Ok(UdpCounters { received_count, error_count, sent_count })
+    /// Returns a counter of `/proc/net/snmp`, such as `OutDatagrams` of `Udp`.
+    pub fn read_counter(&self, protocol: &str, name: &str) -> anyhow::Result<u64> {
+        let text =
+            self.run_inside(|| Ok(std::fs::read_to_string("/proc/thread-self/net/snmp")?))?;
+        parse_counter(&text, protocol, name)
     }
 
-    /// Runs the shell commands in `script`, with this namespace's view of `/sys`.
-    pub fn run_script(&self, script: &str) -> anyhow::Result<()> {
+    /// Runs the shell commands in `script`, with this namespace's view of `/sys`. Returns their output.
+    pub fn run_script(&self, script: &str) -> anyhow::Result<String> {
         let script = format!("mount -t sysfs sysfs /sys\n{script}");
         let mut command = Command::new("unshare");
-        let status =
-            self.run_inside(|| Ok(command.args(["--mount", "sh", "-ec", &script]).status()?))?;
-        ensure!(status.success(), "this script ended with {status}:\n{script}");
-        Ok(())
+        command.args(["--mount", "sh", "-ec", &script]).stderr(Stdio::inherit());
+        let output = self.run_inside(|| Ok(command.output()?))?;
+        ensure!(output.status.success(), "this script ended with {}:\n{script}", output.status);
+        Ok(String::from_utf8(output.stdout)?)
     }
 }
 
 pub struct Network {
-    pub server: Namespace,
-    pub client: Namespace,
+    pub router: Namespace,
+    pub hosts: Vec<Namespace>,
 }
 
 impl Network {
-    pub fn create(queue_count: usize) -> anyhow::Result<Self> {
-        let (server, client) = (Namespace::create()?, Namespace::create()?);
-        let client_path = format!("/proc/{}/fd/{}", std::process::id(), client.0.as_raw_fd());
-        let device =
-            format!("name {INTERFACE} numtxqueues {queue_count} numrxqueues {queue_count}");
-        server.run_script(&format!(
-            "ip link add {device} type veth peer {device} netns {client_path}"
+    /// Each interface has `queue_count` queues, and an address of each IP version.
+    pub fn create(host_count: usize, queue_count: usize) -> anyhow::Result<Self> {
+        let router = Namespace::create()?;
+        router.run_script(&format!(
+            "ip link set lo up
+            sysctl -q net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.default.accept_dad=0
+            ip route add local {CLIENT_NETWORK}/16 dev lo"
         ))?;
-        for (namespace, ip, route) in [
-            (&server, SERVER_IP, format!("{CLIENT_NETWORK}/16 via {GATEWAY_IP}")),
-            (&client, GATEWAY_IP, format!("local {CLIENT_NETWORK}/16 dev lo")),
-        ] {
-            namespace.run_script(&format!(
+        let router_path = format!("/proc/{}/fd/{}", std::process::id(), router.0.as_raw_fd());
+        let queues = format!("numtxqueues {queue_count} numrxqueues {queue_count}");
+        let [host_mac, router_mac] =
+            [HOST_MAC, ROUTER_MAC].map(|mac| mac.map(|byte| format!("{byte:02x}")).join(":"));
+        let create_host = |index| {
+            let (host, peer) = (Namespace::create()?, format_router_interface(index));
+            let (ip, ipv6) = (get_host_ip(index), get_host_ipv6(index));
+            let (gateway, gateway_ipv6) =
+                (Ipv4Addr::from_bits(ip.to_bits() + 1), Ipv6Addr::from_bits(ipv6.to_bits() + 1));
+            host.run_script(&format!(
+                "sysctl -q net.ipv6.conf.default.accept_dad=0
+                ip link add {INTERFACE} address {host_mac} {queues} type veth \
+                    peer {peer} address {router_mac} {queues} netns {router_path}"
+            ))?;
+            router.run_script(&format!(
+                "ip link set {peer} up
+                ip address add {gateway}/24 dev {peer}
+                ip address add {gateway_ipv6}/64 dev {peer} nodad"
+            ))?;
+            host.run_script(&format!(
                 "ip link set lo up
                 ip link set {INTERFACE} up
                 ip address add {ip}/24 dev {INTERFACE}
-                ip route add {route}"
+                ip address add {ipv6}/64 dev {INTERFACE} nodad
+                ip route add default via {gateway}
+                ip route add default via {gateway_ipv6}"
             ))?;
-        }
-        Ok(Self { server, client })
+            Ok(host)
+        };
+        let hosts = (0..host_count).map(create_host).collect::<anyhow::Result<_>>()?;
+        Ok(Self { router, hosts })
     }
 }

@@ -1,80 +1,106 @@
 //! The systems under test.
 
 mod bare;
-mod headset;
 mod mumble;
-pub mod relay;
+mod relay;
+mod site;
 
-use std::rc::Rc;
-use std::sync::Arc;
-use std::time::Duration;
+use std::ops::Range;
+use std::path::Path;
 
-use nix::time::ClockId;
-use nix::unistd::Pid;
-use quayvox_node::config::Backend;
+use clap::ValueEnum;
+use quayvox_node::config::{Backend, RelaySection};
+pub use site::{RelayHost, Site};
 
-use crate::client_pool::{ClientAddresses, Participant};
-use crate::measurement::DropCounts;
-use crate::session::Testbed;
-use crate::workload::{RunPlan, Workload};
+use crate::capacity::Options;
+use crate::clients::Clients;
+use crate::population::Population;
+use crate::report::Totals;
+use crate::testbed::Testbed;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum ServerKind {
     Mumble,
-    /// Sends one datagram per pair, and neither receives nor encrypts
+    /// The machine's floor: only receives, opens, seals and sends, with AF_XDP in both directions
     Bare,
-    BareAfPacket,
-    BareAfXdp,
+    BareSocket,
+    /// The package's default
     Relay,
+    RelaySocket,
     RelayAfPacket,
     RelayAfXdp,
+    /// The default, with `relay.xdp_receive`
+    RelayXdpReceive,
 }
 
 /// A running server, which stops when it is dropped.
-pub trait Server {
-    /// Returns the protocol state of each of the first `client_count` clients.
-    fn create_participants(&self, client_count: usize)
-    -> anyhow::Result<Vec<Box<dyn Participant>>>;
-    fn list_process_ids(&self) -> Vec<u32>;
-    fn list_cpu_clocks(&self) -> nix::Result<Vec<ClockId>> {
-        let get_clock = |id| ClockId::pid_cpu_clock_id(Pid::from_raw(id as i32));
-        self.list_process_ids().into_iter().map(get_clock).collect()
+pub(crate) trait Server {
+    /// Connects the clients with `indices`, at up to `rate` a second.
+    fn connect_clients(
+        &self,
+        clients: &Clients,
+        indices: Range<usize>,
+        rate: u32,
+    ) -> anyhow::Result<()>;
+    /// Tells the server that the first `level` clients talk or listen from now on.
+    fn start_speech(&self, _clients: &Clients, _level: usize) {}
+    /// Returns the role and the id of each thread.
+    fn list_threads(&self) -> anyhow::Result<Vec<(&'static str, u32)>>;
+    /// Includes the datagrams that were "sent" and "received".
+    fn read_counters(&self) -> anyhow::Result<Totals>;
+    fn move_offline_user(&self) -> anyhow::Result<()> {
+        anyhow::bail!("only a relay has moves")
     }
-    fn read_drop_counts(&self) -> anyhow::Result<DropCounts> {
-        Ok(DropCounts::new())
-    }
-    /// Headsets request redundancy until they have measured their link as clean.
-    fn get_warm_up_duration(&self) -> Duration {
-        Duration::from_secs(4)
-    }
-    fn start_run(&self, _plan: &RunPlan, _addresses: &ClientAddresses) {}
 }
 
 impl ServerKind {
-    /// `site` applies only to relays; its `backend` is ignored.
-    pub fn start_server(
+    pub fn build_config(self) -> RelaySection {
+        let backend = match self {
+            Self::Bare | Self::Relay | Self::RelayXdpReceive => Backend::Auto,
+            Self::Mumble | Self::BareSocket | Self::RelaySocket => Backend::Socket,
+            Self::RelayAfPacket => Backend::AfPacket,
+            Self::RelayAfXdp => Backend::AfXdp,
+        };
+        RelaySection {
+            backend: Some(backend),
+            // Release 0.2.1 requires it.
+            interface: (backend != Backend::Auto).then(|| crate::network::INTERFACE.into()),
+            xdp_receive: matches!(self, Self::Bare | Self::RelayXdpReceive),
+            ..RelaySection::default()
+        }
+    }
+
+    pub(crate) fn start_server(
         self,
         testbed: &Testbed,
-        workload: &Arc<Workload>,
-        site: relay::SiteConfig,
-    ) -> anyhow::Result<Rc<dyn Server>> {
-        let backend = match self {
-            Self::BareAfPacket | Self::RelayAfPacket => Backend::AfPacket,
-            Self::BareAfXdp | Self::RelayAfXdp => Backend::AfXdp,
-            Self::Mumble | Self::Bare | Self::Relay => Backend::Socket,
-        };
+        population: &Population,
+        options: &Options,
+        program: &Path,
+    ) -> anyhow::Result<Box<dyn Server>> {
+        let config = self.build_config();
         Ok(match self {
-            Self::Mumble => Rc::new(mumble::MumbleServer::start(testbed, workload)?),
-            _ if self.is_relay() => Rc::new(relay::RelaySite::start(
+            Self::Mumble => Box::new(mumble::MumbleServer::start(testbed, population)?),
+            _ if self.is_bare() => Box::new(bare::BareLoops::start(testbed, &config)?),
+            _ => Box::new(relay::RelayServer::start(
                 testbed,
-                workload,
-                relay::SiteConfig { backend, ..site },
+                population,
+                options,
+                (program, config),
             )?),
-            _ => Rc::new(bare::BareLoop::start(testbed, backend)?),
         })
     }
 
+    pub fn is_bare(self) -> bool {
+        matches!(self, Self::Bare | Self::BareSocket)
+    }
+
     pub fn is_relay(self) -> bool {
-        matches!(self, Self::Relay | Self::RelayAfPacket | Self::RelayAfXdp)
+        self != Self::Mumble && !self.is_bare()
+    }
+}
+
+impl std::fmt::Display for ServerKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no variant is hidden").get_name())
     }
 }

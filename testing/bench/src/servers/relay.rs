@@ -1,206 +1,175 @@
-//! One site of real relay processes, with one control node that runs on the clients' CPUs.
+//! A site of relays that carries the population.
 
-use std::io::Write;
-use std::net::TcpStream;
+use std::cell::RefCell;
+use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use quayvox_api::Client;
-use quayvox_api::types::{ChangeRequest, IssuedCredentials};
-use quayvox_cluster::process::NodeProcess;
-use quayvox_cluster::{
-    ClusterDescription, NodeDescription, NodeDirectory, create_cluster, wait_until_ready,
-};
-use quayvox_headset::{Headset, HeadsetConfig};
-use quayvox_node::config::Backend;
-use quayvox_node::pki::TlsCredentials;
-use quayvox_node::{Clock, HeadsetStack, NodeConfig};
-use quayvox_protocol::transport::Identity;
+use anyhow::ensure;
+use quayvox_node::QuicTransport;
+use quayvox_node::config::RelaySection;
+use quayvox_routing::Operation;
 use quayvox_routing::operation::AddChannel;
-use quayvox_routing::{Change, Operation, Role, SiteId};
-use tokio::runtime::Runtime;
 
-use super::Server;
-use super::headset::TappedHeadset;
-use crate::client_pool::Participant;
-use crate::measurement::DropCounts;
-use crate::network::{INTERFACE, SERVER_IP};
-use crate::session::Testbed;
-use crate::workload::{Class, Workload};
+use super::{RelayHost, Server, Site};
+use crate::capacity::Options;
+use crate::clients::{Client, Clients, SyntheticHeadset};
+use crate::network::{ROUTER_IP, get_host_ip};
+use crate::population::{ChannelClass, Population};
+use crate::report::Totals;
+use crate::testbed::Testbed;
 
-const SITE: &str = "site";
-const FIRST_PORT: u16 = 7000;
-const FIRST_MONITORING_PORT: u16 = 9000;
-/// These occur in normal operation, and lose no pair.
-const HARMLESS_DROP_REASONS: [&str; 2] = ["duplicate", "not_cached"];
-const OPERATIONS_PER_CHANGE: usize = 5000;
-const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Synthetic headsets do not retry after a refusal, so the relays must know each enrolment first.
+const ENROLMENT_DELAY: Duration = Duration::from_secs(1);
+const OFFLINE_USERS_PER_CHANNEL: usize = 15;
+/// The offline users who start in a crew of the population, and move.
+const MOVER_COUNT: usize = 100;
 
-#[derive(Clone, Copy)]
-pub struct SiteConfig {
-    pub relay_count: u16,
-    pub worker_count: usize,
-    pub backend: Backend,
-    pub batch_interval_us: Option<u64>,
+pub struct RelayServer {
+    site: Site,
+    /// The channel of each mover. Channels below `MOVER_COUNT` are crews.
+    mover_channels: RefCell<Vec<usize>>,
 }
 
-pub struct RelaySite {
-    /// The control node, then the relays.
-    processes: Vec<NodeProcess>,
-    runtime: Runtime,
-    client: Client,
-    credentials: Vec<IssuedCredentials>,
-    clock: Clock,
-    _directory: tempfile::TempDir,
+fn format_channel_name(index: usize) -> String {
+    format!("channel-{index}")
 }
 
-pub fn format_channel_name(channel_index: usize) -> String {
-    format!("channel-{channel_index}")
+fn format_offline_name(index: usize) -> String {
+    format!("offline-{index}")
 }
 
-impl RelaySite {
+impl RelayServer {
     pub fn start(
         testbed: &Testbed,
-        workload: &Workload,
-        config: SiteConfig,
+        population: &Population,
+        options: &Options,
+        (program, config): (&Path, RelaySection),
     ) -> anyhow::Result<Self> {
-        let describe_node = |index| {
-            let role = if index == 0 { Role::Control } else { Role::Relay };
-            let address: std::net::SocketAddr = (SERVER_IP, FIRST_PORT + index).into();
-            let node = NodeDescription::new(&format!("{role}-{index}"), role, SITE, address);
-            NodeDescription {
-                runtime_dir: Some(NodeDirectory::RUNTIME.into()),
-                monitoring_listen: Some((SERVER_IP, FIRST_MONITORING_PORT + index).into()),
-                ..node
-            }
+        let config = RelaySection {
+            workers: Some(options.workers.into()),
+            batch_interval_us: options.batch_interval_us,
+            pin_threads: Some(true),
+            realtime: Some(true),
+            ..config
         };
-        let nodes = (0..=config.relay_count).map(describe_node).collect();
-        let directory = tempfile::tempdir()?;
-        let path = directory.path().join("cluster");
-        let cluster =
-            create_cluster(&ClusterDescription { sites: vec![SITE.into()], nodes }, &path)?;
-
-        let mut processes = Vec::new();
-        // Each relay has its own share of the CPUs, as it would have its own machine.
-        let share = testbed.server_cpus.0.len() / usize::from(config.relay_count);
-        let relay_cpus = (0..).map(|index| testbed.server_cpus.select(index * share, share));
-        let node_cpus = std::iter::once(testbed.client_cpus.clone()).chain(relay_cpus);
-        for (node, cpus) in cluster.nodes.iter().zip(node_cpus) {
-            let directory = NodeDirectory::new(&path, &node.name, node.role);
-            write_relay_settings(&directory, config)?;
-            processes
-                .push(testbed.run_as_server(&cpus, || directory.spawn_process(&testbed.program))?);
-        }
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let mut client_config = cluster.to_client_config();
-        client_config.timeout = SETUP_TIMEOUT;
-        let client = Client::new(client_config)?;
-        let names: Vec<_> = cluster.nodes.iter().map(|node| node.name.as_str()).collect();
-        runtime.block_on(wait_until_ready(&client, &names, SETUP_TIMEOUT, || {
-            let exit = processes
-                .iter_mut()
-                .zip(&names)
-                .find_map(|(process, name)| process.describe_exit(name));
-            exit.map_or(Ok(()), |message| bail!(message))
-        }))?;
-        let (credentials, clock) = (Vec::new(), testbed.clock);
-        let mut site =
-            Self { processes, runtime, client, credentials, clock, _directory: directory };
-        site.provision_workload(workload)?;
-        Ok(site)
+        let hosts = testbed.network.hosts.iter().zip(&testbed.host_cpus).enumerate();
+        let hosts = Vec::from_iter(hosts.map(|(index, (namespace, cpus))| RelayHost {
+            namespace,
+            cpus: cpus.clone(),
+            ip: get_host_ip(index).into(),
+        }));
+        let mut site = Site::start(program, ROUTER_IP.into(), &hosts, (&config, &[]))?;
+        let users = Vec::from_iter((0..population.size).map(|index| format!("user-{index}")));
+        let offline_count = options.offline_users as usize;
+        site.submit_operations(&list_operations(population, &users, offline_count))?;
+        site.enrol_users(&users)?;
+        std::thread::sleep(ENROLMENT_DELAY);
+        Ok(Self { site, mover_channels: Vec::from_iter(0..offline_count.min(MOVER_COUNT)).into() })
     }
 
-    pub fn submit_operations(&self, operations: &[Operation]) -> anyhow::Result<()> {
-        for chunk in operations.chunks(OPERATIONS_PER_CHANGE) {
-            let request = ChangeRequest::new(Change { operations: chunk.to_vec() });
-            self.runtime.block_on(self.client.submit_change(&request))?;
-        }
-        Ok(())
-    }
-
-    /// Returns the CPU time of the first relay's main thread, which runs its coordinator.
-    pub fn read_coordinator_cpu_time(&self) -> anyhow::Result<Duration> {
-        crate::cpus::read_main_thread_time(self.processes[1].get_pid())
-    }
-
-    fn provision_workload(&mut self, workload: &Workload) -> anyhow::Result<()> {
-        let users: Vec<_> =
-            (0..workload.count_clients()).map(|index| format!("user-{index}")).collect();
-        let mut operations = Vec::new();
-        for (index, channel) in workload.channels.iter().enumerate() {
-            let (name, priority) = (format_channel_name(index), channel.class == Class::Priority);
-            operations
-                .push(AddChannel { name: name.clone(), priority, ..Default::default() }.into());
-            for user in &users[channel.members.clone()] {
-                operations.extend([
-                    Operation::add_user(user),
-                    Operation::join_channel(user, &name, false),
-                ]);
-            }
-        }
-        self.submit_operations(&operations)?;
-        for chunk in users.chunks(OPERATIONS_PER_CHANGE) {
-            self.credentials.push(self.runtime.block_on(self.client.issue_credentials(chunk))?);
-        }
-        Ok(())
+    fn iter_relay_indices(&self) -> Range<usize> {
+        0..self.site.processes.len() - 1
     }
 }
 
-fn write_relay_settings(directory: &NodeDirectory, site: SiteConfig) -> anyhow::Result<()> {
-    let path = directory.path.join(NodeDirectory::CONFIG);
-    let mut config = NodeConfig::load(&path)?;
-    config.relay.workers = Some(site.worker_count);
-    config.relay.pin_threads = Some(true);
-    config.relay.backend = site.backend;
-    config.relay.interface = Some(INTERFACE.into());
-    config.relay.batch_interval_us = site.batch_interval_us;
-    Ok(config.save(&path)?)
+fn list_operations(
+    population: &Population,
+    users: &[String],
+    offline_count: usize,
+) -> Vec<Operation> {
+    let mut operations = Vec::from_iter(users.iter().map(|user| Operation::add_user(user)));
+    for channel in 0..population.count_channels() {
+        let (name, class) = (format_channel_name(channel), population.get_class(channel));
+        let (priority, safety_critical) =
+            (class == ChannelClass::Priority, class == ChannelClass::SafetyCritical);
+        operations.push(
+            AddChannel { name: name.clone(), priority, safety_critical, ..Default::default() }
+                .into(),
+        );
+        operations.extend(population.iter_members(channel).map(|member| {
+            Operation::join_channel(
+                &users[member],
+                &name,
+                population.get_home_channel(member) != channel,
+            )
+        }));
+    }
+    for index in 0..offline_count {
+        let position = index.checked_sub(MOVER_COUNT);
+        let channel = position.map_or(index, |position| {
+            population.count_channels() + position / OFFLINE_USERS_PER_CHANNEL
+        });
+        let (user, channel) = (format_offline_name(index), format_channel_name(channel));
+        if position.is_some_and(|position| position.is_multiple_of(OFFLINE_USERS_PER_CHANNEL)) {
+            operations.push(Operation::add_channel(&channel));
+        }
+        operations
+            .extend([Operation::add_user(&user), Operation::join_channel(&user, &channel, false)]);
+    }
+    operations
 }
 
-impl Server for RelaySite {
-    fn create_participants(
+impl Server for RelayServer {
+    fn connect_clients(
         &self,
-        client_count: usize,
-    ) -> anyhow::Result<Vec<Box<dyn Participant>>> {
-        let mut participants = Vec::<Box<dyn Participant>>::with_capacity(client_count);
-        for batch in &self.credentials {
-            let topology = std::sync::Arc::new(batch.topology.clone());
-            for issued in &batch.headsets {
-                let tls = TlsCredentials {
-                    ca_certificate: batch.ca_certificate.clone(),
-                    certificate: issued.certificate.clone(),
-                    private_key: issued.private_key.clone(),
-                };
-                let Identity::Headset { user, headset } = tls.parse_subject()?.identity else {
-                    bail!("the control node issued a certificate that is not a headset's");
-                };
-                let mut config = HeadsetConfig::new(user, headset, SiteId(0), topology.clone());
-                (config.is_decoding, config.plays_cues) = (false, false);
-                let engine = Headset::new(config, rand::random(), self.clock.now());
-                let stack = HeadsetStack::new(engine, &tls, self.clock.now())?;
-                participants.push(Box::new(TappedHeadset::new(stack)));
-            }
-        }
-        Ok(participants)
+        clients: &Clients,
+        indices: Range<usize>,
+        rate: u32,
+    ) -> anyhow::Result<()> {
+        let Self { site, .. } = self;
+        clients.connect_clients(indices, rate, |index| {
+            let now = clients.load.clock.now();
+            Ok(if clients.is_real(index) {
+                Client::Real(Box::new(site.create_headset(index, now)?))
+            } else {
+                let transport = QuicTransport::new(&site.credentials[index], now)?;
+                Client::Synthetic(Box::new(SyntheticHeadset::new(transport, &site.topology)))
+            })
+        })
     }
 
-    fn read_drop_counts(&self) -> anyhow::Result<DropCounts> {
-        let mut totals = DropCounts::new();
-        for index in 1..self.processes.len() as u16 {
-            let mut stream = TcpStream::connect((SERVER_IP, FIRST_MONITORING_PORT + index))?;
-            stream.write_all(b"GET /status HTTP/1.0\r\n\r\n")?;
-            let response = std::io::read_to_string(stream)?;
-            let (_, body) = response.split_once("\r\n\r\n").context("the status has no body")?;
-            let mut status: serde_json::Value = serde_json::from_str(body)?;
-            for (reason, count) in serde_json::from_value::<DropCounts>(status["drops"].take())? {
-                *totals.entry(reason).or_default() += count;
+    fn list_threads(&self) -> anyhow::Result<Vec<(&'static str, u32)>> {
+        let threads =
+            self.site.processes[1..].iter().map(|relay| crate::cpus::list_threads(relay.get_pid()));
+        Ok(threads.collect::<anyhow::Result<Vec<_>>>()?.concat())
+    }
+
+    fn read_counters(&self) -> anyhow::Result<Totals> {
+        let mut totals = Totals::default();
+        for index in self.iter_relay_indices() {
+            let status = self.site.fetch_relay_status(index)?;
+            ensure!(status["error"].is_null(), "relay {index} has no status: {}", status["error"]);
+            let reason = &status["datapath"]["reason"];
+            ensure!(
+                reason.is_null(),
+                "relay {index} does not use the requested datapath: {reason}"
+            );
+            totals.add("sessions", status["session_count"].as_f64().unwrap_or_default());
+            for group in ["counters", "drops", "transport"] {
+                for (name, value) in status[group].as_object().into_iter().flatten() {
+                    totals.add(&format!("{group}.{name}"), value.as_f64().unwrap_or_default());
+                }
             }
         }
-        totals.retain(|reason, _| !HARMLESS_DROP_REASONS.contains(&reason.as_str()));
+        let sent_count = totals.get("counters.headset_datagrams_sent")
+            + totals.get("counters.trunk_datagrams_sent");
+        totals.add("sent", sent_count);
+        totals.add("received", totals.get("counters.datagrams_received"));
         Ok(totals)
     }
 
-    fn list_process_ids(&self) -> Vec<u32> {
-        self.processes[1..].iter().map(NodeProcess::get_pid).collect()
+    /// This changes the views of two talking crews, and no expected delivery.
+    fn move_offline_user(&self) -> anyhow::Result<()> {
+        let mut channels = self.mover_channels.borrow_mut();
+        let index = rand::random_range(0..channels.len());
+        let source = channels[index];
+        channels[index] = (source + rand::random_range(1..MOVER_COUNT)) % MOVER_COUNT;
+        let [source, destination] = [source, channels[index]].map(format_channel_name);
+        self.site.submit_operations(&[Operation::move_user(
+            &format_offline_name(index),
+            &source,
+            &destination,
+        )])
     }
 }

@@ -9,12 +9,13 @@ use prost::Message;
 use quayvox_node::pki::{create_crypto_provider, decode_certificate};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsConnector, rustls};
 
-use super::PORT;
-use super::voice::VoiceClient;
-use crate::network::{GATEWAY_IP, SERVER_IP, get_client_ip};
+use super::voice::{VoiceClient, WHISPER_TARGET};
+use super::{PORT, SERVER_IP};
+use crate::network::{ROUTER_IP, get_client_ip};
 
 const VERSION: u16 = 0;
 const AUTHENTICATE: u16 = 2;
@@ -25,6 +26,7 @@ const CHANNEL_STATE: u16 = 7;
 const USER_STATE: u16 = 9;
 const PERMISSION_DENIED: u16 = 12;
 const CRYPT_SETUP: u16 = 15;
+const VOICE_TARGET: u16 = 19;
 /// That of Mumble's own client.
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const START_TIMEOUT: Duration = Duration::from_secs(20);
@@ -72,6 +74,35 @@ struct CryptSetup {
     server_nonce: Vec<u8>,
 }
 
+#[derive(Message)]
+struct VoiceTarget {
+    #[prost(uint32, tag = 1)]
+    id: u32,
+    #[prost(message, optional, tag = 2)]
+    target: Option<Sessions>,
+}
+
+#[derive(Message)]
+struct Sessions {
+    #[prost(uint32, repeated, packed = "false", tag = 1)]
+    sessions: Vec<u32>,
+}
+
+pub struct User {
+    pub session: u32,
+    pub voice: VoiceClient,
+    targets: mpsc::UnboundedSender<VoiceTarget>,
+}
+
+impl User {
+    /// Sends this user's speech to `sessions`, and not to its channel.
+    pub fn whisper_to(&mut self, sessions: Vec<u32>) -> anyhow::Result<()> {
+        self.voice.target = WHISPER_TARGET;
+        let target = VoiceTarget { id: WHISPER_TARGET.into(), target: Some(Sessions { sessions }) };
+        self.targets.send(target).context("the connection has closed")
+    }
+}
+
 type Stream = tokio_rustls::client::TlsStream<TcpStream>;
 
 #[derive(Clone)]
@@ -100,7 +131,7 @@ impl Connector {
             }
         };
         timeout(START_TIMEOUT, wait_for_listener).await.context("Mumble did not start")?;
-        let mut stream = self.authenticate_user(GATEWAY_IP.into(), "SuperUser", password).await?;
+        let mut stream = self.authenticate_user(ROUTER_IP.into(), "SuperUser", password).await?;
         read_message::<()>(&mut stream, SERVER_SYNC).await?;
         for index in 0..channel_count {
             let channel = ChannelState { parent: Some(0), name: format!("channel{index}") };
@@ -115,7 +146,7 @@ impl Connector {
         &self,
         client_index: usize,
         channel_index: usize,
-    ) -> anyhow::Result<VoiceClient> {
+    ) -> anyhow::Result<User> {
         let (ip, username) = (get_client_ip(client_index).into(), format!("user{client_index}"));
         let mut stream = self.authenticate_user(ip, &username, "").await?;
         let mut setup: CryptSetup = read_message(&mut stream, CRYPT_SETUP).await?;
@@ -129,15 +160,22 @@ impl Connector {
 
         let (mut reader, mut writer) = tokio::io::split(stream);
         tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
+        let (targets, mut target_receiver) = mpsc::unbounded_channel::<VoiceTarget>();
         tokio::spawn(async move {
             while write_message(&mut writer, PING, &()).await.is_ok() {
-                sleep(PING_INTERVAL).await;
+                match timeout(PING_INTERVAL, target_receiver.recv()).await {
+                    Ok(Some(target)) => {
+                        drop(write_message(&mut writer, VOICE_TARGET, &target).await)
+                    }
+                    Ok(None) => sleep(PING_INTERVAL).await,
+                    Err(_) => {}
+                }
             }
         });
         let [key, send_nonce, receive_nonce] =
             [&setup.key, &setup.client_nonce, &setup.server_nonce]
                 .map(|bytes| bytes[..].try_into());
-        Ok(VoiceClient::new(key?, send_nonce?, receive_nonce?))
+        Ok(User { session, voice: VoiceClient::new(key?, send_nonce?, receive_nonce?), targets })
     }
 
     async fn authenticate_user(

@@ -4,6 +4,9 @@ mod control;
 mod ocb2;
 mod voice;
 
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -16,11 +19,12 @@ use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
 use super::Server;
-use crate::client_pool::Participant;
-use crate::network::SERVER_IP;
-use crate::session::Testbed;
-use crate::workload::Workload;
+use crate::clients::{Client, Clients};
+use crate::population::Population;
+use crate::report::Totals;
+use crate::testbed::Testbed;
 
+const SERVER_IP: Ipv4Addr = crate::network::get_host_ip(0);
 const PORT: u16 = 64738;
 const PROGRAM: &str = "murmurd";
 /// Below the server's listen backlog of 50, above which connecting takes longer.
@@ -34,12 +38,11 @@ pub struct MumbleServer {
     process: NodeProcess,
     runtime: Runtime,
     connector: Connector,
-    workload: Arc<Workload>,
     _directory: tempfile::TempDir,
 }
 
 impl MumbleServer {
-    pub fn start(testbed: &Testbed, workload: &Arc<Workload>) -> anyhow::Result<Self> {
+    pub fn start(testbed: &Testbed, population: &Population) -> anyhow::Result<Self> {
         let directory = tempfile::tempdir()?;
         // Started as root, the server switches to its own user.
         std::fs::set_permissions(&directory, PermissionsExt::from_mode(0o777))?;
@@ -55,36 +58,64 @@ impl MumbleServer {
 
         let command = [PROGRAM, "-fg", "-ini", &settings].map(String::from);
         let password = format!("{:x}", rand::random::<u128>());
-        let process = testbed.run_as_server(&testbed.server_cpus, || {
-            (Command::new(PROGRAM).args(&command[1..]).args(["-supw", &password]).output())
-                .with_context(|| format!("cannot run {PROGRAM}; install mumble-server"))?;
-            NodeProcess::spawn(&command, &directory.path().join("murmur.log"))
+        let process = testbed.host_cpus[0].run_confined(|| {
+            testbed.network.hosts[0].run_inside(|| {
+                (Command::new(PROGRAM).args(&command[1..]).args(["-supw", &password]).output())
+                    .with_context(|| format!("cannot run {PROGRAM}; install mumble-server"))?;
+                NodeProcess::spawn(&command, &directory.path().join("murmur.log"))
+            })
         })?;
         let (runtime, connector) = (Runtime::new()?, Connector::new(&tls.ca_certificate)?);
-        runtime.block_on(connector.create_channels(&password, workload.channels.len()))?;
-        Ok(Self { process, runtime, connector, workload: workload.clone(), _directory: directory })
+        runtime.block_on(connector.create_channels(&password, population.count_channels()))?;
+        Ok(Self { process, runtime, connector, _directory: directory })
     }
 }
 
 impl Server for MumbleServer {
-    fn create_participants(
+    /// A Mumble user is in one channel, so a dispatcher whispers to a list of sessions.
+    fn connect_clients(
         &self,
-        client_count: usize,
-    ) -> anyhow::Result<Vec<Box<dyn Participant>>> {
-        let permits = Arc::new(Semaphore::new(CONNECT_CONCURRENCY));
-        let spawn_task = |client_index| {
+        clients: &Clients,
+        indices: Range<usize>,
+        rate: u32,
+    ) -> anyhow::Result<()> {
+        let (permits, population) =
+            (Arc::new(Semaphore::new(CONNECT_CONCURRENCY)), &clients.load.population);
+        let spawn_task = |index| {
             let (connector, permits) = (self.connector.clone(), permits.clone());
-            let channel_index = self.workload.find_channel_index(client_index);
+            let channel = population.get_home_channel(index);
             self.runtime.spawn(async move {
                 let _permit = permits.acquire().await;
-                connector.join_channel(client_index, channel_index).await
+                connector.join_channel(index, channel).await
             })
         };
-        let tasks: Vec<_> = (0..client_count).map(spawn_task).collect();
-        tasks.into_iter().map(|task| Ok(Box::new(self.runtime.block_on(task)??) as _)).collect()
+        let tasks = Vec::from_iter(indices.clone().map(spawn_task));
+        let users = tasks.into_iter().map(|task| self.runtime.block_on(task)?);
+        let mut users =
+            BTreeMap::from_iter(indices.clone().zip(users.collect::<anyhow::Result<Vec<_>>>()?));
+        let sessions =
+            BTreeMap::from_iter(users.iter().map(|(index, user)| (*index, user.session)));
+        clients.connect_clients(indices, rate, |index| {
+            let (mut user, channel) =
+                (users.remove(&index).expect("it has joined"), population.get_home_channel(index));
+            if population.is_dispatch(channel) {
+                let listeners = population.iter_members(channel).filter(|member| *member != index);
+                user.whisper_to(listeners.map(|member| sessions[&member]).collect())?;
+            }
+            Ok(Client::Real(Box::new(user.voice)))
+        })
     }
 
-    fn list_process_ids(&self) -> Vec<u32> {
-        vec![self.process.get_pid()]
+    fn list_threads(&self) -> anyhow::Result<Vec<(&'static str, u32)>> {
+        crate::cpus::list_threads(self.process.get_pid())
+    }
+
+    fn read_counters(&self) -> anyhow::Result<Totals> {
+        let text = std::fs::read_to_string(format!("/proc/{}/net/snmp", self.process.get_pid()))?;
+        let mut totals = Totals::default();
+        for (name, counter) in [("sent", "OutDatagrams"), ("received", "InDatagrams")] {
+            totals.add(name, crate::network::parse_counter(&text, "Udp", counter)? as f64);
+        }
+        Ok(totals)
     }
 }

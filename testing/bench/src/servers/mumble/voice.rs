@@ -7,19 +7,21 @@ use std::time::Duration;
 use quayvox_protocol::machine::Transmit;
 use quayvox_protocol::time::LocalTime;
 
-use super::PORT;
 use super::ocb2::{Direction, Ocb2};
-use crate::client_pool::Participant;
-use crate::delivery::PAYLOAD_SIZE;
-use crate::network::SERVER_IP;
+use super::{PORT, SERVER_IP};
+use crate::clients::{PAYLOAD_SIZE, Participant};
 
 const PING_TYPE: u8 = 1 << 5;
 const OPUS_TYPE: u8 = 4 << 5;
+const TYPE_MASK: u8 = 7 << 5;
+pub const WHISPER_TARGET: u8 = 1;
 /// The low byte of the nonce, and three bytes of the tag.
 const HEADER_SIZE: usize = 4;
 const MAX_PING_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct VoiceClient {
+    /// 0 is the user's channel.
+    pub target: u8,
     cipher: Ocb2,
     send_nonce: u128,
     receive_nonce: u128,
@@ -31,6 +33,7 @@ pub struct VoiceClient {
 impl VoiceClient {
     pub fn new(key: [u8; 16], send_nonce: [u8; 16], receive_nonce: [u8; 16]) -> Self {
         Self {
+            target: 0,
             cipher: Ocb2::new(key),
             send_nonce: u128::from_le_bytes(send_nonce),
             receive_nonce: u128::from_le_bytes(receive_nonce),
@@ -56,7 +59,7 @@ impl Participant for VoiceClient {
             return;
         }
         (self.receive_nonce, self.ping_time) = (nonce, None);
-        if body.starts_with(&[OPUS_TYPE]) {
+        if body.first().is_some_and(|header| header & TYPE_MASK == OPUS_TYPE) {
             deliver(&body[body.len().saturating_sub(PAYLOAD_SIZE)..]);
         }
     }
@@ -65,10 +68,12 @@ impl Participant for VoiceClient {
         self.ping_time.is_none()
     }
 
-    fn capture_frame(&mut self, _: LocalTime, payload: &[u8], _: bool) {
+    fn capture_frame(&mut self, _: LocalTime, payload: &[u8]) {
         // A 14-bit varint. The server copies the sequence number without reading it.
         let [high, low] = (0x8000 | (self.send_nonce as u16 & 0x3fff)).to_be_bytes();
-        self.plaintexts.push_back([&[OPUS_TYPE, high, low, payload.len() as u8], payload].concat());
+        self.plaintexts.push_back(
+            [&[OPUS_TYPE | self.target, high, low, payload.len() as u8], payload].concat(),
+        );
     }
 
     fn poll_transmit(&mut self, _: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {

@@ -9,7 +9,7 @@ use quayvox_protocol::datagram::{FRAME_DURATION, Link, Record};
 use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Timed, Transmit};
 use quayvox_protocol::time::LocalTime;
 
-use crate::client_pool::Participant;
+use super::Participant;
 
 const FRAME_SAMPLE_COUNT: usize = 960;
 
@@ -77,12 +77,16 @@ impl Participant for TappedHeadset {
         self.stack.engine.is_ready()
     }
 
-    fn capture_frame(&mut self, now: LocalTime, payload: &[u8], is_last: bool) {
+    fn count_played_frames(&self) -> u64 {
+        self.stack.engine.get_counters().played_frame_count
+    }
+
+    fn capture_frame(&mut self, now: LocalTime, payload: &[u8]) {
         // The frames of a refused press count as undelivered.
         if self.stack.engine.is_talking()
             || self.stack.engine.press_talk(now - FRAME_DURATION).is_ok()
         {
-            self.stack.engine.capture_encoded(now, payload, is_last);
+            self.stack.engine.capture_encoded(now, payload, false);
         }
     }
 

@@ -1,0 +1,6 @@
+//! The relay's datapaths, in network namespaces. Creating those needs root.
+
+mod host_policy;
+mod ports;
+mod relays;
+mod support;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use prost::Message;
 use quayvox_audio::Cue;
 use quayvox_protocol::access::{DecodeMessageError, HeadsetMessage, RefusalReason, RelayMessage};
 use quayvox_protocol::machine::MessageEndpoint;
@@ -125,7 +126,12 @@ impl Headset {
                 let statement = self.rights.get_statement().cloned().unwrap_or_default();
                 send_message(connection, HeadsetMessage::Rights(statement), outputs);
             }
-            RelayMessage::View(update) => self.handle_view_update(now, connection, &update),
+            RelayMessage::View(update) => {
+                self.handle_view_update(now, Some(connection), update);
+                if let Some(update) = self.views.early_update.take() {
+                    self.handle_view_update(now, None, update);
+                }
+            }
             RelayMessage::Alert(alert) => self.handle_alert(now, alert),
             RelayMessage::AlertChannels(update) => {
                 self.alert_channels.apply_update(connection, &update, |id| connections.is_open(id));
@@ -154,22 +160,33 @@ impl Headset {
         }
     }
 
+    pub(crate) fn handle_view_record(&mut self, now: LocalTime, body: &[u8]) {
+        match ViewUpdate::decode(body) {
+            Ok(update) => self.handle_view_update(now, None, update),
+            Err(_) => self.outputs.counters.malformed_message_count += 1,
+        }
+    }
+
+    /// `connection` is `None` for an update from a datagram.
     fn handle_view_update(
         &mut self,
         now: LocalTime,
-        connection: ConnectionId,
-        update: &ViewUpdate,
+        connection: Option<ConnectionId>,
+        update: ViewUpdate,
     ) {
-        match self.views.resolve_update(connection, update) {
+        match self.views.resolve_update(connection, &update) {
             Ok(Some(view))
                 if [Some(view.user.id), view.user.device].contains(&Some(self.config.user)) =>
             {
                 self.apply_view(now, view)
             }
             Ok(None) => {}
-            Err(ApplyViewError::BaseMismatch(_)) => {
-                send_message(connection, HeadsetMessage::RequestView(()), &mut self.outputs);
-            }
+            Err(ApplyViewError::BaseMismatch(_)) => match connection {
+                Some(connection) => {
+                    send_message(connection, HeadsetMessage::RequestView(()), &mut self.outputs)
+                }
+                None => self.views.early_update = Some(update),
+            },
             Ok(Some(_)) | Err(_) => self.outputs.counters.malformed_message_count += 1,
         }
     }

@@ -41,13 +41,15 @@ pub(crate) fn record_enrolment(store: &mut StateStore, is_enrolled: bool) {
     }
 }
 
-/// Returns whether `view` lacks a channel of `previous`, or has removed or muted one of its speakers.
+/// Returns whether `view` lacks a channel of `previous`, or may have removed or muted one of its speakers.
 fn has_lost_talker(previous: &View, view: &View) -> bool {
     previous.iter_slices().any(|old| {
         view.get_channel(old.id).is_none_or(|new| {
             let mut talkers = old.speakers.iter().filter(|(_, speaker)| !speaker.muted);
             new.changed_at != old.changed_at
-                && talkers.any(|(id, _)| new.speakers.get(id).is_none_or(|speaker| speaker.muted))
+                && (previous.summarized.contains(&old.id)
+                    || talkers
+                        .any(|(id, _)| new.speakers.get(id).is_none_or(|speaker| speaker.muted)))
         })
     })
 }

@@ -1,11 +1,15 @@
 //! The routes by which this headset talks and listens: the applied view, with the channels of the
-//! alerts that it holds, and without what its user has left locally.
+//! alerts that it holds and the speakers whom it hears in large channels, and without what its user has left locally.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{AlertChannelUpdate, AlertChannels, ChannelId, User, UserId, Version, View};
+use quayvox_routing::{
+    AlertChannelUpdate, AlertChannels, ChannelId, Route, User, UserId, Version, View,
+};
+
+use crate::{Event, Headset};
 
 /// The alert channels that each relay has reported.
 #[derive(Default)]
@@ -55,14 +59,37 @@ impl AlertChannelTable {
     }
 }
 
+impl Headset {
+    /// Takes a relay's statement that `route` passed its gate at `checked_at`.
+    pub(crate) fn record_checked_route(&mut self, route: Route, checked_at: Version) {
+        if let Some(routes) = &self.routes
+            && self.views.checked_routes.record_route(route, checked_at, routes)
+        {
+            self.add_checked_speakers();
+        }
+    }
+
+    pub(crate) fn record_talker_name(&mut self, talker: UserId, name: &str) {
+        if self.views.checked_routes.record_name(talker, name) {
+            self.add_checked_speakers();
+        }
+    }
+
+    fn add_checked_speakers(&mut self) {
+        if let Some(routes) = self.routes.as_mut().filter(|_| self.wearer.is_some()) {
+            self.views.checked_routes.extend_view(routes);
+            self.outputs.emit_event(Event::RoutesChanged(routes.clone()));
+        }
+    }
+}
+
 /// Leaves the routes of a locked device.
 pub(crate) fn remove_all_routes(view: &mut Arc<View>) {
     let user =
         User { channels: Vec::new(), call: None, dispatcher: false, ..User::clone(&view.user) };
     // No grant reaches this version, which also ends the radio check.
     let user = User { unmuted_since: Version(u64::MAX), ..user }.into();
-    let (revision, channels, patched) = (view.revision, Vec::new(), Vec::new());
-    *view = View { revision, user, channels, patched, call: None }.into();
+    *view = View { revision: view.revision, user, ..View::default() }.into();
 }
 
 pub(crate) fn remove_call(view: &mut Arc<View>, left_call: Option<ChannelId>) {

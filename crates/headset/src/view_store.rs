@@ -5,17 +5,28 @@ use std::sync::Arc;
 
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{ApplyViewError, Revision, View, ViewUpdate};
+use quayvox_routing::{ApplyViewError, CheckedRoutes, Revision, View, ViewUpdate};
 
-/// Two relays send independent chains of deltas, which may skip different revisions. Each chain is
-/// followed from its own base, and the newest view of any chain is applied.
+/// Covers the changes between two slow pings, at the highest rate at which relays get them.
+const MAX_EARLIER_VIEW_COUNT: usize = 64;
+
+/// Two relays send independent deltas, which may skip different revisions. A delta's base is the last
+/// view that its relay sent reliably, or one that a ping confirmed. The newest view is applied.
 #[derive(Default)]
 pub(crate) struct ViewStore {
     pub applied: Option<Arc<View>>,
     /// The applied revisions that no relay has been told of, and when to tell them; oldest first.
     confirmations: VecDeque<(LocalTime, Revision)>,
     pub confirmed_revision: Option<Revision>,
+    /// The oldest applied revision whose relay expects `ViewApplied`.
+    unanswered_revision: Option<Revision>,
+    /// The last view that each relay sent reliably.
     bases: BTreeMap<ConnectionId, Arc<View>>,
+    /// Those that preceded `applied`; oldest first.
+    earlier_views: VecDeque<Arc<View>>,
+    /// The update from a datagram that has overtaken its base.
+    pub early_update: Option<ViewUpdate>,
+    pub checked_routes: CheckedRoutes,
 }
 
 impl ViewStore {
@@ -23,14 +34,28 @@ impl ViewStore {
         self.applied.as_ref().map(|view| view.revision)
     }
 
+    /// Returns the view that `view` replaces.
+    pub fn set_applied(&mut self, view: Arc<View>) -> Option<Arc<View>> {
+        let previous = self.applied.replace(view.clone())?;
+        self.checked_routes.record_listed_speakers(&previous, &view);
+        if self.earlier_views.len() == MAX_EARLIER_VIEW_COUNT {
+            self.earlier_views.pop_front();
+        }
+        self.earlier_views.push_back(previous.clone());
+        Some(previous)
+    }
+
     /// By `due_at`, the speech that was mixed under older views has left the earpiece.
     pub fn schedule_confirmation(&mut self, due_at: LocalTime, revision: Revision) {
         self.confirmations.push_back((due_at, revision));
     }
 
+    /// Advances `confirmed_revision`, and returns it if a relay expects `ViewApplied`.
     pub fn take_due_confirmation(&mut self, now: LocalTime) -> Option<Revision> {
         let pop_due = || self.confirmations.pop_front_if(|(due_at, _)| *due_at <= now);
         self.confirmed_revision = Some(std::iter::from_fn(pop_due).last()?.1);
+        self.unanswered_revision.take_if(|revision| Some(*revision) <= self.confirmed_revision)?;
+        self.unanswered_revision = self.confirmations.back().map(|(_, revision)| *revision);
         self.confirmed_revision
     }
 
@@ -48,23 +73,28 @@ impl ViewStore {
         self.bases.extend(self.applied.clone().map(|view| (connection, view)));
     }
 
-    /// Returns the view that `update` produces, if it is newer than the applied one.
+    /// Returns the view that `update` produces, if it is newer than the applied one. `connection` is
+    /// `None` for an update from a datagram.
     pub fn resolve_update(
         &mut self,
-        connection: ConnectionId,
+        connection: Option<ConnectionId>,
         update: &ViewUpdate,
     ) -> Result<Option<Arc<View>>, ApplyViewError> {
+        self.checked_routes.record_update(update);
         let revision = update.get_revision();
         if let Some(applied) = self.applied.clone().filter(|view| view.revision == revision) {
-            self.bases.insert(connection, applied);
+            self.bases.extend(connection.zip(Some(applied)));
             return Ok(None);
         }
         let is_newer = Some(revision) > self.get_revision();
-        let mut views = self.applied.iter().chain(self.bases.values());
+        let mut views = self.applied.iter().chain(self.bases.values()).chain(&self.earlier_views);
         let base = views.find(|view| Some(view.revision) == update.get_base_revision());
         match View::apply_update(base.map(Arc::as_ref), update).map(Arc::new) {
             Ok(view) => {
-                self.bases.insert(connection, view.clone());
+                self.bases.extend(connection.zip(Some(view.clone())));
+                if is_newer && !update.is_paced {
+                    self.unanswered_revision.get_or_insert(revision);
+                }
                 Ok(is_newer.then_some(view))
             }
             Err(error) if is_newer => Err(error),

@@ -12,6 +12,7 @@ mod forwarder;
 pub mod rate_limit;
 mod recording;
 mod relay;
+mod slots;
 mod status;
 mod stored_topology;
 mod worker;

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use crate::records::{SliceRecord, UserRecord};
+use crate::view_summary::SummaryRecord;
 use crate::*;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct View {
     /// The greatest `changed_at` in the slice, so an unrelated change leaves it as it is.
     pub revision: Revision,
@@ -15,6 +16,8 @@ pub struct View {
     /// The channels that the user hears only through a patch, in id order.
     pub patched: Vec<Arc<ChannelSlice>>,
     pub call: Option<Arc<ChannelSlice>>,
+    /// The large channels whose slices lack speakers; see [`CheckedRoutes`].
+    pub summarized: Vec<ChannelId>,
 }
 
 /// A whole view, or its difference from an exact base.
@@ -27,13 +30,22 @@ pub struct ViewUpdate {
     #[prost(uint64, optional, tag = 3)]
     base_version: Option<u64>,
     /// Its channels include `patched_channels`.
-    #[prost(message, required, boxed, tag = 4)]
-    user: Box<UserRecord>,
+    /// [`View::diff_summarized`] omits it if it is the base's.
+    #[prost(message, optional, boxed, tag = 4)]
+    user: Option<Box<UserRecord>>,
     /// Only the channels that differ from the base.
     #[prost(message, repeated, tag = 5)]
     channels: Vec<SliceRecord>,
     #[prost(uint32, repeated, tag = 6)]
     patched_channels: Vec<u32>,
+    /// Many headsets get this change together, so only their next pings confirm it.
+    #[prost(bool, tag = 7)]
+    pub is_paced: bool,
+    #[prost(message, repeated, tag = 8)]
+    pub(crate) summaries: Vec<SummaryRecord>,
+    /// The channels that the base summarizes, and whose records list all speakers again.
+    #[prost(uint32, repeated, tag = 9)]
+    expanded_channels: Vec<u32>,
 }
 
 impl ViewUpdate {
@@ -64,7 +76,8 @@ impl View {
         let (channels, mut patched): (Vec<_>, Vec<_>) =
             slices.into_iter().partition(|slice| user.channels.contains(&slice.id));
         let call = patched.extract_if(.., |slice| Some(slice.id) == user.call).next();
-        Self { revision: Revision { lineage, version }, user, channels, patched, call }
+        let revision = Revision { lineage, version };
+        Self { revision, user, channels, patched, call, summarized: Vec::new() }
     }
 
     /// Returns everything that the user hears: channels, patched channels and the call.
@@ -122,23 +135,70 @@ impl View {
     /// Returns the update from `base` to this view; whole if `base` is absent or of another lineage.
     pub fn diff(&self, base: Option<&Self>) -> ViewUpdate {
         let base = base.filter(|base| base.revision.lineage == self.revision.lineage);
-        let channels = self.iter_slices().filter_map(|channel| {
-            let old = base.and_then(|base| base.get_channel(channel.id));
-            let is_changed = old.is_none_or(|old| old.changed_at != channel.changed_at);
-            is_changed.then(|| SliceRecord::new(channel, old.map(Arc::as_ref)))
-        });
+        self.build_update(base, |view, slice| view.summarized.contains(&slice.id))
+    }
+
+    /// Like [`Self::diff`], for a headset that holds summaries of its large channels. This view and
+    /// `base` are whole, and `cache` belongs to this view's snapshot.
+    pub fn diff_summarized(
+        &self,
+        base: Option<&Self>,
+        cache: &mut SpeakerChangeCache,
+    ) -> ViewUpdate {
+        let base = base.filter(|base| base.revision.lineage == self.revision.lineage);
+        let mut update = self.build_update(base, |_, slice| slice.needs_summary());
+        let Some(base) = base else { return update };
+        for summary in &mut update.summaries {
+            let [old, new] = [base, self].map(|view| view.get_channel(ChannelId(summary.channel)));
+            summary.changes = old.zip(new).and_then(|(old, new)| cache.compute_changes(old, new));
+        }
+        let list_patched = |view: &Self| Vec::from_iter(view.patched.iter().map(|slice| slice.id));
+        if self.user == base.user && list_patched(self) == list_patched(base) {
+            (update.user, update.patched_channels) = Default::default();
+        }
+        update
+    }
+
+    fn build_update(
+        &self,
+        base: Option<&Self>,
+        is_summarized: impl Fn(&Self, &ChannelSlice) -> bool,
+    ) -> ViewUpdate {
         let patched_channels = Vec::from_iter(self.patched.iter().map(|slice| slice.id.0));
-        let mut user = Box::new(UserRecord::from(self.user.as_ref()));
-        user.channels.extend(&patched_channels);
-        user.channels.sort_unstable();
-        ViewUpdate {
+        let mut record = Box::new(UserRecord::from(self.user.as_ref()));
+        record.channels.extend(&patched_channels);
+        record.channels.sort_unstable();
+        let mut update = ViewUpdate {
             lineage: self.revision.lineage.0,
             version: self.revision.version.0,
             base_version: base.map(|base| base.revision.version.0),
-            user,
-            channels: channels.collect(),
+            user: Some(record),
             patched_channels,
+            ..ViewUpdate::default()
+        };
+        let user = self.user.id;
+        // A summary names its user, so a device's new holder gets it anew.
+        let has_same_user = base.is_some_and(|base| base.user.id == user);
+        for slice in self.iter_slices() {
+            let old = base.and_then(|base| base.get_channel(slice.id)).map(Arc::as_ref);
+            let was_summarized = base.zip(old).is_some_and(|(base, old)| is_summarized(base, old));
+            let old = old.filter(|_| has_same_user || !was_summarized);
+            if old.is_some_and(|old| old.changed_at == slice.changed_at) {
+                continue;
+            } else if is_summarized(self, slice) {
+                let (channel, changed_at) = (slice.id.0, slice.changed_at.0);
+                update.summaries.push(SummaryRecord { channel, changed_at, changes: None });
+                if !old.is_some_and(|old| old.has_same_summary(slice, user)) {
+                    update
+                        .channels
+                        .push(SliceRecord::new(&slice.summarize(user, slice.changed_at), None));
+                }
+            } else {
+                update.expanded_channels.extend(was_summarized.then_some(slice.id.0));
+                update.channels.push(SliceRecord::new(slice, old.filter(|_| !was_summarized)));
+            }
         }
+        update
     }
 
     /// Returns the view that follows `current`. It is never older than `current`.
@@ -156,20 +216,45 @@ impl View {
             Some(base) if current_revision == Some(base) => current,
             Some(base) => return Err(ApplyViewError::BaseMismatch(base)),
         };
-        let mut user = User::from(&*update.user);
-        user.channels.truncate(MAX_CHANNELS_PER_USER);
-        let ids = Vec::from_iter(user.iter_memberships());
-        user.channels.retain(|id| !update.patched_channels.contains(&id.0));
-        let channels = ids.iter().map(|id| {
-            let old = base.and_then(|base| base.get_channel(*id));
-            match update.channels.iter().find(|record| record.id == id.0) {
-                Some(record) => Some(Arc::new(record.apply_to(old.map(Arc::as_ref)))),
-                None => old.cloned(),
+        let (user, ids) = match (&update.user, base) {
+            (Some(record), _) => {
+                let mut user = User::from(&**record);
+                user.channels.truncate(MAX_CHANNELS_PER_USER);
+                let ids = Vec::from_iter(user.iter_memberships());
+                user.channels.retain(|id| !update.patched_channels.contains(&id.0));
+                (Arc::new(user), ids)
             }
-        });
-        channels
-            .collect::<Option<_>>()
-            .map(|channels| Self::new(received.lineage, Arc::new(user), channels))
+            (None, Some(base)) => {
+                (base.user.clone(), base.iter_slices().map(|slice| slice.id).collect())
+            }
+            (None, None) => return Err(ApplyViewError::Inconsistent(received)),
+        };
+        let (mut slices, mut summarized) = (Vec::new(), Vec::new());
+        for id in ids {
+            let old = base.and_then(|base| base.get_channel(id));
+            let summary_base = base.filter(|base| base.summarized.contains(&id));
+            let record = update.channels.iter().find(|record| record.id == id.0);
+            let summary = update.summaries.iter().find(|summary| summary.channel == id.0);
+            let is_replaced = summary.is_some() || update.expanded_channels.contains(&id.0);
+            let slice = match (record, summary, summary_base) {
+                (Some(record), ..) if is_replaced => Some(Arc::new(record.apply_to(None))),
+                // The difference is from speakers that the base lacks.
+                (Some(_), _, Some(base)) => {
+                    return Err(ApplyViewError::BaseMismatch(base.revision));
+                }
+                (Some(record), ..) => Some(Arc::new(record.apply_to(old.map(Arc::as_ref)))),
+                (None, Some(summary), _) => {
+                    old.map(|old| Arc::new(old.summarize(user.id, Version(summary.changed_at))))
+                }
+                (None, None, _) => old.cloned(),
+            };
+            slices.push(slice.ok_or(ApplyViewError::Inconsistent(received))?);
+            if summary.is_some() || record.is_none() && summary_base.is_some() {
+                summarized.push(id);
+            }
+        }
+        summarized.sort_unstable();
+        Some(Self { summarized, ..Self::new(received.lineage, user, slices) })
             .filter(|view| view.revision == received)
             .ok_or(ApplyViewError::Inconsistent(received))
     }

@@ -20,11 +20,8 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let channel = ChannelSlice { id: ChannelId(1), recorded: true, ..ChannelSlice::default() };
-        let (revision, user, patched, call) = Default::default();
         let mut log = ReceiptLog::new(UserId(0), 1, &[]);
-        log.apply_view(
-            &View { revision, user, channels: vec![channel.into()], patched, call }.into(),
-        );
+        log.apply_view(&View { channels: vec![channel.into()], ..View::default() }.into());
         let (store, commands) = Default::default();
         Self {
             log,

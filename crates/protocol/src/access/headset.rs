@@ -12,7 +12,8 @@ use crate::signing::SignedRights;
 pub enum HeadsetMessage {
     #[prost(message, tag = "1")]
     Attach(Attach),
-    /// The view is installed, and revoked talkers' audio is cleared. Sent to both relays.
+    /// The view is installed, and revoked talkers' audio is cleared. Sent to both relays, unless
+    /// the update was paced.
     #[prost(message, tag = "2")]
     ViewApplied(WireRevision),
     /// Sent to the primary with `Statistics`, or in a pause of speech.
@@ -115,6 +116,9 @@ pub struct Attach {
     /// The session only measures the site or exchanges alerts, until a ping names it as the primary.
     #[prost(bool, tag = "7")]
     pub is_discovery: bool,
+    /// The headset reads `Record::View`, and summaries of large channels.
+    #[prost(bool, tag = "30")]
+    pub accepts_view_records: bool,
 }
 
 /// The devices of a headset that are unplugged, stalled or muted.

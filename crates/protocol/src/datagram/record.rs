@@ -2,8 +2,10 @@
 //! known fields of any body but a frame's, so a later release can add both.
 
 use bytes::{Buf, BufMut};
+use quayvox_routing::{UserId, Version};
 
 use super::continuation::{FrameOffset, decode_continuation};
+use super::wire::{read_varint, write_varint};
 use super::{
     ClockEcho, DatagramError, Frame, FrameId, LinkUse, MAX_PAYLOAD_SIZE, Ping, Pong, RelayWarning,
 };
@@ -23,12 +25,17 @@ const WARNING_KIND: u8 = 12;
 const CONTINUATION_KIND: u8 = 19;
 const LINK_USE_KIND: u8 = 20;
 const CHALLENGE_KIND: u8 = 21;
+const VIEW_KIND: u8 = 30;
+const CHECKED_AT_KIND: u8 = 31;
+const TALKER_NAME_KIND: u8 = 32;
 /// Kinds from this one up belong to the trunk protocol.
 pub const MIN_EXTENSION_KIND: u8 = 128;
 
 const PREFIX_SIZE: usize = 2;
 /// The greatest encoded size of a ping, which is the largest fixed record.
 const MAX_FIXED_BODY_SIZE: usize = 41;
+const MAX_VARINT_SIZE: usize = 10;
+const MAX_NAME_SIZE: usize = Record::MAX_BODY_SIZE - MAX_VARINT_SIZE;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Record<'a> {
@@ -61,6 +68,13 @@ pub enum Record<'a> {
     /// The only record that a relay sends to a headset's new address. The datagram's `sent_at` is a
     /// token, which the `Clock` record of the next ping returns.
     Challenge,
+    /// An encoded `ViewUpdate`, from a view that a ping has confirmed or that was sent reliably.
+    View(&'a [u8]),
+    /// The datagram's later frames passed the relay's gate at this version. It precedes those of a
+    /// summarized channel.
+    CheckedAt(Version),
+    /// The name of a talker in a summarized channel. Encoding cuts it to 245 bytes.
+    TalkerName(UserId, &'a str),
     /// `kind` is at least `MIN_EXTENSION_KIND`, and `body` has at most 255 bytes.
     Extension {
         kind: u8,
@@ -69,6 +83,8 @@ pub enum Record<'a> {
 }
 
 impl<'a> Record<'a> {
+    pub const MAX_BODY_SIZE: usize = u8::MAX as usize;
+
     /// Returns the encoded size, or `None` if the record is invalid or may not fit in `buffer`.
     #[inline]
     pub(super) fn encode(&self, buffer: &mut [u8]) -> Option<usize> {
@@ -88,6 +104,11 @@ impl<'a> Record<'a> {
             Self::Padding(size) => (PADDING_KIND, usize::from(*size)),
             Self::NotForwarded(_) => (NOT_FORWARDED_KIND, MAX_FIXED_BODY_SIZE),
             Self::Pong(_) => (PONG_KIND, MAX_FIXED_BODY_SIZE),
+            Self::View(body) => (VIEW_KIND, body.len()),
+            Self::CheckedAt(_) => (CHECKED_AT_KIND, MAX_VARINT_SIZE),
+            Self::TalkerName(_, name) => {
+                (TALKER_NAME_KIND, MAX_VARINT_SIZE + name.len().min(MAX_NAME_SIZE))
+            }
             Self::Extension { kind, .. } if *kind < MIN_EXTENSION_KIND => return None,
             Self::Extension { kind, body } => (*kind, body.len()),
         };
@@ -104,7 +125,14 @@ impl<'a> Record<'a> {
             Self::LinkLost | Self::Overloaded | Self::Challenge => {}
             Self::LinkUse(link_use) => link_use.encode(&mut output),
             Self::Pong(pong) => pong.encode(&mut output),
-            Self::Supervision(body) | Self::Extension { body, .. } => output.put_slice(body),
+            Self::Supervision(body) | Self::View(body) | Self::Extension { body, .. } => {
+                output.put_slice(body)
+            }
+            Self::CheckedAt(version) => write_varint(&mut output, version.0),
+            Self::TalkerName(user, name) => {
+                write_varint(&mut output, user.0);
+                output.put_slice(&name.as_bytes()[..name.floor_char_boundary(MAX_NAME_SIZE)]);
+            }
             Self::Padding(_) => output.put_bytes(0, max_body_size),
         }
         let body_size = max_body_size - output.len();
@@ -134,6 +162,12 @@ impl<'a> Record<'a> {
             SUPERVISION_KIND => Self::Supervision(body),
             PADDING_KIND => Self::Padding(body.len() as u8),
             NOT_FORWARDED_KIND => Self::NotForwarded(FrameId::decode(&mut body)?),
+            VIEW_KIND => Self::View(body),
+            CHECKED_AT_KIND => Self::CheckedAt(Version(read_varint(&mut body)?)),
+            TALKER_NAME_KIND => Self::TalkerName(
+                UserId(read_varint(&mut body)?),
+                str::from_utf8(body).map_err(|_| DatagramError::Malformed)?,
+            ),
             MIN_EXTENSION_KIND.. => Self::Extension { kind, body },
             _ => return Ok(None),
         }))

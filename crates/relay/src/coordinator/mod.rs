@@ -63,6 +63,8 @@ pub struct Coordinator {
     /// The applied snapshot with `stated_rights`, which the forwarders use.
     snapshot: Option<Snapshot>,
     topology_slices: topology_slices::TopologySlices,
+    /// For the applied snapshot.
+    speaker_changes: quayvox_routing::SpeakerChangeCache,
     pending: pending::PendingConnections,
     lifecycle: lifecycle::Lifecycle,
     replica: replica::Replica,
@@ -97,6 +99,7 @@ impl Coordinator {
             incarnation: seed,
             snapshot: None,
             topology_slices: Default::default(),
+            speaker_changes: Default::default(),
             pending: Default::default(),
             lifecycle: lifecycle::Lifecycle::new(replica.store.get_removal()),
             replica,

@@ -11,18 +11,12 @@ use quayvox_routing::UserId;
 use super::Coordinator;
 use super::timers::Timer;
 use super::views::Pace;
+use crate::slots::compute_next_slot;
 
 /// The longest wait of a primary's message.
 const PRIMARY_PERIOD: Duration = Duration::from_millis(100);
 /// What a standby sends is rarely news to the headset.
 const STANDBY_PERIOD: Duration = Duration::from_millis(500);
-
-/// Returns the first slot of `user` after `now`. Consecutive ids get evenly spread phases.
-pub(crate) fn compute_next_slot(now: LocalTime, user: UserId, period: Duration) -> LocalTime {
-    let period = period.as_micros() as u64;
-    let phase = (u64::from(user.0.wrapping_mul(0x9e37_79b9)) * period) >> 32;
-    now + Duration::from_micros(period - (now.as_micros() + phase) % period)
-}
 
 /// The sessions that wait for their slot.
 #[derive(Default)]

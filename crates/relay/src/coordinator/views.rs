@@ -4,14 +4,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use prost::Message;
 use quayvox_protocol::access::RelayMessage;
+use quayvox_protocol::datagram::Record;
 use quayvox_protocol::signing::SignedRights;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{Affected, ChannelId, Snapshot, View};
+use quayvox_routing::{Affected, ChannelId, Snapshot, UserKind, View};
 
 use super::Coordinator;
 use super::alert_routes::update_alert_channels;
+use crate::worker::{ChannelList, Instruction};
 
 /// A reachable headset that has not answered an update after this long gets a whole view.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -126,7 +129,9 @@ impl Coordinator {
         let snapshot = self.snapshot.as_ref()?;
         let user = snapshot.users.get(&user)?;
         if self.replica.recovery.may_forward() {
-            self.set_session_channels(connection, &snapshot.collect_heard_channels(user));
+            let channels = snapshot.collect_heard_channels(user);
+            self.set_session_channels(connection, &channels);
+            self.update_summarized_channels(connection, &channels);
         }
         // A view shows one revision exactly, without stated rights.
         let snapshot = self.replica.get_applied()?;
@@ -143,6 +148,29 @@ impl Coordinator {
             return None;
         }
         snapshot.build_view(session.subject)
+    }
+
+    /// Returns whether this relay's routes are fit to decide what a headset plays.
+    fn may_send_views(&self) -> bool {
+        self.lifecycle.is_current() || self.replica.is_applied_verified()
+    }
+
+    /// Tells the forwarder for which of the session's `channels` it must state the gate's version.
+    fn update_summarized_channels(&mut self, connection: ConnectionId, channels: &[ChannelId]) {
+        let may_send_views = self.may_send_views();
+        let session = self.sessions.by_connection.get_mut(&connection);
+        let Some((session, snapshot)) = session.zip(self.snapshot.as_ref()) else { return };
+        let channels = ChannelList::from_iter(channels.iter().copied().filter(|id| {
+            may_send_views
+                && session.views.accepts_records
+                && snapshot.channels.get(id).is_some_and(|channel| channel.may_be_summarized())
+        }));
+        if session.views.summarized_channels != channels {
+            session.views.summarized_channels = channels.clone();
+            let instruction =
+                Instruction::SetSummarizedChannels { index: session.address.index, channels };
+            self.outbox.instruct_worker(session.address.worker.into(), instruction);
+        }
     }
 
     /// Sends the statement of the user's rights if they have changed. Returns whether it must wait
@@ -171,28 +199,62 @@ impl Coordinator {
         view: View,
         pace: Pace,
     ) -> bool {
+        let may_send_views = self.may_send_views();
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return false };
         let (views, revision) = (&mut session.views, Some(view.revision));
         if revision == session.state.applied {
-            views.base = Some(view);
+            views.set_base(view);
             return false;
         }
-        if !(self.lifecycle.is_current() || self.replica.is_applied_verified())
+        let base = views.base.as_ref();
+        let is_queued = revision == views.queued_revision && base.is_some();
+        if !may_send_views
             || revision < session.state.applied
-            || revision == views.base.as_ref().map(|base| base.revision)
+            || revision == base.map(|base| base.revision)
+            || is_queued && pace < Pace::Immediate
         {
             return false;
         }
+        // A standby has no base once a ping has shown that the primary's update is missing.
+        let is_sender = session.state.is_primary || base.is_none();
+        let is_reliable = pace == Pace::Immediate || pace == Pace::InSlot && is_sender;
+        // The user's rights and alert channels must arrive before the view.
+        let is_unordered = views.accepts_records
+            && base.is_some_and(|base| base.get_rights_revision() == view.get_rights_revision())
+            && session.sent_alert_channels.slices.is_empty();
+        let update = (is_reliable || is_unordered).then(|| {
+            // A browser loads its program from the control nodes, which are upgraded before the
+            // relays. So its other relay may not state the gate's version.
+            let mut update = if views.accepts_records && view.user.kind != UserKind::Browser {
+                view.diff_summarized(base, &mut self.speaker_changes)
+            } else {
+                view.diff(base)
+            };
+            update.is_paced = pace < Pace::Immediate;
+            update
+        });
         let timeout = if pace == Pace::Immediate { REPLY_TIMEOUT } else { PING_TIMEOUT };
         views.await_revision(now, revision, timeout);
-        // A standby has no base once a ping has shown that the primary's update is missing.
-        let is_sender = session.state.is_primary || views.base.is_none();
-        if pace == Pace::Immediate || pace == Pace::InSlot && is_sender {
-            let update = RelayMessage::View(view.diff(views.base.as_ref()));
-            self.outbox.send_message(connection, update.into_bytes());
-            views.base = Some(view);
+        match update {
+            Some(update) if is_reliable => {
+                self.outbox.send_message(connection, RelayMessage::View(update).into_bytes());
+                views.set_base(view);
+                false
+            }
+            Some(update) if update.encoded_len() <= Record::MAX_BODY_SIZE => {
+                let (index, body) = (session.address.index, update.encode_to_vec().into());
+                let instruction =
+                    Instruction::QueueViewUpdate { index, revision: view.revision, body };
+                self.outbox.instruct_worker(session.address.worker.into(), instruction);
+                views.queued_revision = revision;
+                views.add_unconfirmed(view);
+                false
+            }
+            _ => {
+                views.add_unconfirmed(view);
+                is_sender
+            }
         }
-        pace == Pace::Paced && is_sender
     }
 
     /// Like `update_rights`, for the topology.

@@ -7,6 +7,7 @@ use prost::{Enumeration, Message, Oneof};
 use quayvox_protocol::access::WireRevision;
 use quayvox_routing::{Change, Revision};
 
+use crate::state::{RULES_VERSION, Rule};
 use crate::{Account, AlertRecords, EnrolmentToken, Origin, ScheduledChange, SignInSession, Token};
 
 /// In bytes.
@@ -31,9 +32,7 @@ pub struct Request {
     /// What authenticated the actor, on a node whose state may have been old.
     #[prost(oneof = "Credential", tags = "5, 6")]
     pub credential: Option<Credential>,
-    /// An entry replays under the rules of the build that wrote it. Under version 0, a revocation
-    /// takes no routing version, and a restore revives revoked headsets. Below version 2, speak
-    /// rights get no ids, and what an actor issued has no origin and outlives the actor's rights.
+    /// An entry replays under the rules of the build that wrote it; see `state::replay`.
     #[prost(uint32, tag = 7)]
     pub rules_version: u32,
     /// The actor's sign-in session. The request is forbidden if that is revoked when it applies.
@@ -73,9 +72,6 @@ pub struct Availability {
     pub unavailable_voters: Vec<u32>,
 }
 
-/// The `rules_version` of the entries that this build writes.
-pub(crate) const RULES_VERSION: u32 = 3;
-
 impl Request {
     /// Returns a request with no actor, time or site limit.
     pub fn new(key: impl Into<String>, command: impl Into<Command>) -> Self {
@@ -83,17 +79,8 @@ impl Request {
         Self { key: key.into(), command, rules_version: RULES_VERSION, ..Self::default() }
     }
 
-    /// Whether the entry was written after release 0.2.0. Each caller states its rule.
-    pub fn has_version_3_rules(&self) -> bool {
-        self.rules_version >= 3
-    }
-
-    pub(crate) fn has_format_3_rules(&self) -> bool {
-        self.rules_version >= 2
-    }
-
     pub(crate) fn build_origin(&self) -> Option<Origin> {
-        self.has_format_3_rules()
+        self.has_rule(Rule::Origins)
             .then(|| Origin { actor: self.actor.clone(), time_ms: self.time_ms })
     }
 }

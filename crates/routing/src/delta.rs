@@ -95,12 +95,28 @@ pub enum ApplyDeltaError {
 impl Snapshot {
     /// Returns the next version. A valid change that alters nothing still gets a version.
     pub fn apply_change(&self, change: &Change) -> Result<Applied, ApplyChangeError> {
-        self.apply_requested_change(change, None, true)
+        self.apply_requested_change(change, None)
     }
 
-    /// Like [`Self::apply_change`], and the delta also carries `recovery`. `assigns_right_ids` is
-    /// false only to replay a change that was committed before rights had ids.
+    /// Like [`Self::apply_change`], and the delta also carries `recovery`.
     pub fn apply_requested_change(
+        &self,
+        change: &Change,
+        recovery: Option<RecoveryUpdate>,
+    ) -> Result<Applied, ApplyChangeError> {
+        self.apply_flagged_change(change, recovery, true)
+    }
+
+    /// Only for a log entry from before rights had ids and sites had spare relays.
+    pub fn replay_change_without_right_ids(
+        &self,
+        change: &Change,
+        recovery: Option<RecoveryUpdate>,
+    ) -> Result<Applied, ApplyChangeError> {
+        self.apply_flagged_change(change, recovery, false)
+    }
+
+    fn apply_flagged_change(
         &self,
         change: &Change,
         recovery: Option<RecoveryUpdate>,

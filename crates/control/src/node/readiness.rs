@@ -101,7 +101,7 @@ impl<'a> Readiness<'a> {
             has_witness: self.expulsion.has_direct_witness,
             relay_contact: None,
             final_commit: None,
-            rules_version: crate::command::RULES_VERSION,
+            rules_version: crate::RULES_VERSION,
             wall_clock_ms,
             is_archive_failing: false,
         }

@@ -14,7 +14,7 @@ use super::inverse::build_inverse;
 use super::keys::KeyResult;
 use super::revocations::build_recovery_update;
 use super::validation::{reject_as_invalid, reject_as_missing};
-use crate::command::RULES_VERSION;
+use super::{backup_merge, replay};
 use crate::*;
 
 pub(crate) type CommandResult = Result<Revision, Rejection>;
@@ -35,14 +35,10 @@ impl State {
     }
 
     pub fn apply_request(&mut self, request: &Request) -> CommandResult {
-        if request.has_version_3_rules() {
-            if self.rules_version < 3 {
-                self.mark_cancellations_incomplete();
-            }
-            self.rules_version = self.rules_version.max(request.rules_version);
-        }
+        self.record_rules_version(request);
         self.find_result(request).unwrap_or_else(|| {
-            let result = self.run_atomically(|state| state.execute_command(request));
+            let decoded = replay::remove_ignored_fields(request);
+            let result = self.run_atomically(|state| state.execute_command(&decoded));
             let result = result.map(|()| self.snapshot.revision);
             let stored =
                 KeyResult { fingerprint: compute_fingerprint(request), result: result.clone() };
@@ -98,9 +94,7 @@ impl State {
         let Revision { lineage, version } = self.snapshot.revision;
         let (next_version, previous_principals) = (version.0 + 1, self.principals.clone());
         let Self { snapshot, principals, sessions, enrolments, schedules, .. } = self;
-        if request.has_version_3_rules() {
-            schedules.extend_reports(&request.superseded_reports);
-        }
+        schedules.extend_reports(&request.superseded_reports);
         let (mut is_revocation, mut cancelled) = (false, None);
         let mut summary = match command {
             Command::Change(command) => return self.execute_change(request, command),
@@ -108,8 +102,6 @@ impl State {
                 return self.redeem_token(request, redemption);
             }
             Command::Headset(command) => {
-                let mut command = command.clone();
-                command.prepared_version.take_if(|_| !request.has_version_3_rules());
                 let change = command.derive_operation(snapshot, &self.badges)?.into();
                 return self.execute_change(request, &ChangeCommand::new(&change));
             }
@@ -125,15 +117,15 @@ impl State {
                 return Ok(());
             }
             Command::RunScheduled(run) => return self.run_schedule(request, run),
-            Command::Restore(restore) => return self.restore_backup(request, restore),
+            Command::Restore(restore) => {
+                *self = match request.has_rule(Rule::CurrentCommands) {
+                    true => backup_merge::build_restored_state(self, request, restore)?,
+                    false => replay::restore::build_restored_state(self, request, restore)?,
+                };
+                return Ok(());
+            }
             Command::RecordAlerts(AlertRecords { records }) => {
-                let events = records.iter().flat_map(|record| {
-                    let mut record = record.clone();
-                    if !request.has_version_3_rules() {
-                        (record.is_correction, record.channels) = (false, None);
-                    }
-                    self.alerts.merge_record(&record)
-                });
+                let events = records.iter().flat_map(|record| self.alerts.merge_record(record));
                 for AlertEvent { actor, time_ms, summary } in events {
                     let request = Request { actor, time_ms, ..Request::default() };
                     self.administration_log.append_record(&request, summary);
@@ -206,12 +198,12 @@ impl State {
             Command::SuspendScheduled(id) => schedules.suspend_schedule(id)?,
             Command::LogAdministration(summary) => summary.clone(),
         };
-        if request.has_version_3_rules() {
+        if request.has_rule(Rule::LoggedSites) {
             summary.extend(principals.describe_new_sites(&previous_principals, &snapshot.topology));
         }
         if *principals != previous_principals && previous_principals.check_edit(principals)? {
             is_revocation = true;
-            if request.has_format_3_rules() {
+            if request.has_rule(Rule::Origins) {
                 schedules.suspend_unauthorized(principals);
                 enrolments.revoke_tokens(|token| !token.is_authorized(principals, snapshot));
             }
@@ -220,13 +212,64 @@ impl State {
         if is_revocation {
             self.publish_revocation(request);
         }
-        if let Some(schedule) = cancelled.filter(|_| request.has_version_3_rules()) {
+        if let Some(schedule) = cancelled.filter(|_| request.has_rule(Rule::CancellationRecords)) {
             self.record_cancellation(&schedule, request.time_ms);
         }
         Ok(())
     }
 
     fn execute_change(&mut self, request: &Request, command: &ChangeCommand) -> EditResult {
+        if !request.has_rule(Rule::CurrentCommands) {
+            return replay::changes::execute_change(self, request, command);
+        }
+        let is_revocation = self.begin_change(request, command)?;
+        let recovery = build_recovery_update(self, request, is_revocation);
+        let mut applied = prepare_change(self, request, command, recovery)?;
+        let revocation_count = self.enrolments.revocation_count;
+        let mut operations = self.enrolments.replace_units(&self.snapshot, &applied);
+        // The command lacks a headset that was enrolled after its sender read the routes.
+        if let Some(user) =
+            command.revoked_user.and_then(|id| applied.snapshot.users.get(&UserId(id)))
+        {
+            operations.extend(build_revocations(user, &user.headsets));
+        }
+        let rotation = &applied.snapshot.topology.rotation;
+        if *rotation != self.snapshot.topology.rotation
+            && rotation.as_ref().is_some_and(|step| step.phase() == RotationPhase::Finished)
+        {
+            self.enrolments.revoke_tokens(|_| true);
+        }
+        let revokes_tokens = self.enrolments.revocation_count != revocation_count;
+        if revokes_tokens || !operations.is_empty() {
+            let recovery = build_recovery_update(self, request, is_revocation || revokes_tokens);
+            let mut change = applied.delta.decode_change().map_err(reject_as_invalid)?;
+            change.operations.extend(operations);
+            applied = self
+                .snapshot
+                .apply_requested_change(&change, Some(recovery))
+                .map_err(reject_as_invalid)?;
+        }
+        if applied.affected.topology {
+            let ids = applied.snapshot.topology.nodes.keys().copied();
+            self.upgraded_nodes
+                .extend(ids.filter(|id| !self.snapshot.topology.nodes.contains_key(id)));
+        }
+        let mut badges = self.badges.apply_change(&applied, command.badges.as_deref())?;
+        if command.badges.is_some() {
+            applied = badges.keep_unchanged_serials((&self.badges, &self.snapshot), applied)?;
+        }
+        self.admit_change(request, &applied)?;
+        self.badges = badges;
+        self.install_change(request, applied);
+        Ok(())
+    }
+
+    /// Applies what `command` does besides its routing change. Returns whether that revoked anything.
+    pub(super) fn begin_change(
+        &mut self,
+        request: &Request,
+        command: &ChangeCommand,
+    ) -> Result<bool, Rejection> {
         let mut is_revocation = matches!(request.command, Some(Command::RunScheduled(_)));
         if let Some(user) = command.revoked_user.and_then(|id| self.snapshot.users.get(&UserId(id)))
         {
@@ -241,68 +284,23 @@ impl State {
         if let Some(id) = &command.confirmed_schedule {
             self.schedules.clear_held_back(id);
         }
-        let recovery = build_recovery_update(self, request, is_revocation);
-        let mut applied = prepare_change(self, request, command, recovery)?;
-        if request.has_version_3_rules() {
-            let revocation_count = self.enrolments.revocation_count;
-            let mut operations = self.enrolments.replace_units(&self.snapshot, &applied);
-            // The command lacks a headset that was enrolled after its sender read the routes.
-            if let Some(user) =
-                command.revoked_user.and_then(|id| applied.snapshot.users.get(&UserId(id)))
-            {
-                operations.extend(build_revocations(user, &user.headsets));
-            }
-            let rotation = &applied.snapshot.topology.rotation;
-            if *rotation != self.snapshot.topology.rotation
-                && rotation.as_ref().is_some_and(|step| step.phase() == RotationPhase::Finished)
-            {
-                self.enrolments.revoke_tokens(|_| true);
-            }
-            let revokes_tokens = self.enrolments.revocation_count != revocation_count;
-            if revokes_tokens || !operations.is_empty() {
-                let recovery =
-                    build_recovery_update(self, request, is_revocation || revokes_tokens);
-                let mut change = applied.delta.decode_change().map_err(reject_as_invalid)?;
-                change.operations.extend(operations);
-                applied = self
-                    .snapshot
-                    .apply_requested_change(&change, Some(recovery), true)
-                    .map_err(reject_as_invalid)?;
-            }
-            if applied.affected.topology {
-                let ids = applied.snapshot.topology.nodes.keys().copied();
-                self.upgraded_nodes
-                    .extend(ids.filter(|id| !self.snapshot.topology.nodes.contains_key(id)));
-            }
-        }
-        let mut badges = self.badges.apply_change(
-            &applied,
-            command.badges.as_deref(),
-            request.has_version_3_rules(),
-        )?;
-        if request.has_version_3_rules() && command.badges.is_some() {
-            applied = badges.keep_unchanged_serials((&self.badges, &self.snapshot), applied)?;
-        }
-        if request.has_format_3_rules() {
-            self.usage
-                .admit_change(&self.snapshot, &applied)
-                .map_err(|error| RejectionKind::Invalid.with_message(error))?;
-            self.enrolments.remove_tokens_of_moved_users(
-                &self.principals,
-                &self.snapshot,
-                &applied,
-            );
-        }
+        Ok(is_revocation)
+    }
+
+    /// Checks the size limits for `applied`, and updates the enrolment records.
+    pub(super) fn admit_change(&mut self, request: &Request, applied: &Applied) -> EditResult {
+        self.usage
+            .admit_change(&self.snapshot, applied)
+            .map_err(|error| RejectionKind::Invalid.with_message(error))?;
+        self.enrolments.remove_tokens_of_moved_users(&self.principals, &self.snapshot, applied);
         if let Some(mut origin) = request.build_origin() {
             if let Some(Command::RedeemEnrolmentToken(redemption)) = &request.command
                 && let Some(token_origin) = &self.enrolments.tokens[&redemption.hash].origin
             {
                 origin.actor = token_origin.actor.clone();
             }
-            self.enrolments.record_headsets(&origin, &self.snapshot, &applied)?;
+            self.enrolments.record_headsets(&origin, &self.snapshot, applied)?;
         }
-        self.badges = badges;
-        self.install_change(request, applied);
         Ok(())
     }
 
@@ -337,10 +335,8 @@ impl State {
             self.schedules.find_pending(&id).filter(|schedule| !schedule.has_lost_rights);
         let schedule =
             schedule.cloned().ok_or_else(|| reject_as_missing("pending scheduled change", &id))?;
-        if request.has_version_3_rules() {
-            let mut ids = superseded_reports.keys().chain(replacement_reports.keys());
-            ids.try_for_each(|id| self.schedules.check_held_back(id))?;
-        }
+        let mut ids = superseded_reports.keys().chain(replacement_reports.keys());
+        ids.try_for_each(|id| self.schedules.check_held_back(id))?;
         let mut result = ScheduleResult {
             time_ms: request.time_ms,
             held_back,
@@ -363,7 +359,7 @@ impl State {
                 }
             }
         }
-        if request.has_version_3_rules() && result.error.is_none() {
+        if result.error.is_none() {
             for (id, report) in replacement_reports {
                 self.schedules.replace_report(&id, report.into());
             }
@@ -380,11 +376,10 @@ impl State {
     /// Adds a version after `request` has removed or changed a credential. Its only operations end
     /// the browser routes that depended on it.
     fn publish_revocation(&mut self, request: &Request) {
-        if request.rules_version > 0 {
+        if request.has_rule(Rule::DurableRevocations) {
             let recovery = build_recovery_update(self, request, true);
             let change = Change { operations: self.derive_voice_endings(request.time_ms) };
-            let applied =
-                self.snapshot.apply_requested_change(&change, Some(recovery.clone()), true);
+            let applied = self.snapshot.apply_requested_change(&change, Some(recovery.clone()));
             let applied = applied.unwrap_or_else(|_| self.snapshot.apply_empty_change(recovery));
             self.install_change(request, applied);
         }
@@ -392,8 +387,8 @@ impl State {
 
     pub(super) fn install_change(&mut self, request: &Request, applied: Applied) {
         let before = &self.snapshot;
-        let inverse = build_inverse(before, &applied, request.has_version_3_rules())
-            .map(|inverse| inverse.encode().into());
+        let inverse =
+            build_inverse(request, before, &applied).map(|inverse| inverse.encode().into());
         if applied.affected.topology {
             let nodes = before.topology.nodes.keys().copied();
             self.removed_nodes
@@ -401,7 +396,7 @@ impl State {
         }
         let undone_version = match &request.command {
             Some(Command::Change(ChangeCommand { intent: Some(intent), .. }))
-                if request.has_version_3_rules() =>
+                if request.has_rule(Rule::AuditMarks) =>
             {
                 intent.strip_prefix(UNDO_INTENT_PREFIX).and_then(|version| version.parse().ok())
             }
@@ -411,7 +406,7 @@ impl State {
             Some(
                 Command::Change(command)
                 | Command::RunScheduled(ScheduledRun { change: Some(command), .. }),
-            ) if request.has_version_3_rules() => command.roster_scope,
+            ) if request.has_rule(Rule::AuditMarks) => command.roster_scope,
             _ => None,
         };
         self.snapshot = applied.snapshot;

@@ -95,17 +95,13 @@ impl Badges {
         self.has_badge(user).then_some(user)
     }
 
-    /// Returns the badges after `applied`. With `keeps_removed_users`, a removed user's record stays
     /// for a restore that revives the user; it signs nobody in, and its badge can be assigned again.
     pub(super) fn apply_change(
         &self,
         applied: &Applied,
         assigned: Option<&BadgeHashes>,
-        keeps_removed_users: bool,
     ) -> Result<Self, Rejection> {
         let (mut badges, snapshot) = (self.clone(), &applied.snapshot);
-        let removed = applied.affected.users.iter().filter(|id| !snapshot.users.contains_key(*id));
-        removed.filter(|_| !keeps_removed_users).for_each(|id| badges.remove_record(*id));
         let Some(BadgeHashes { key, hashes }) = assigned else { return Ok(badges) };
         if !self.key.is_empty() && self.key != key {
             let message = "the key of the badge hashes has just changed; try again";
@@ -159,7 +155,7 @@ impl Badges {
             return Ok(applied);
         }
         before
-            .apply_requested_change(&change, applied.delta.get_recovery().cloned(), true)
+            .apply_requested_change(&change, applied.delta.get_recovery().cloned())
             .map_err(reject_as_invalid)
     }
 

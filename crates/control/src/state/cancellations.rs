@@ -9,6 +9,7 @@ use quayvox_protocol::access::WireRevision;
 use quayvox_routing::Revision;
 
 use super::schedules::summarize_cancellation;
+use crate::Rule;
 use crate::{ScheduledChange, State};
 
 const MAX_CANCELLATION_COUNT: usize = 10_000;
@@ -45,7 +46,7 @@ impl State {
     /// Returns the ids of the pending schedules of `backup` that this cluster has not cancelled. It
     /// is empty if that is unknown.
     pub fn collect_uncancelled_schedules(&self, backup: &Self) -> Vec<String> {
-        let predates_records = backup.rules_version < 3;
+        let predates_records = !backup.has_rule(Rule::CancellationRecords);
         let incomplete_until = self.cancellations.incomplete_until.map(Revision::from);
         if self.shares_credential(backup)
             && (predates_records || incomplete_until > Some(backup.snapshot.revision))

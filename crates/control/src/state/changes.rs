@@ -50,46 +50,64 @@ pub(super) fn prepare_change(
     recovery: RecoveryUpdate,
 ) -> Result<Applied, Rejection> {
     let before = &state.snapshot;
-    let mut change = Change::decode(&command.change).map_err(reject_as_invalid)?;
-    let current = before.revision.version.0;
-    if let Some(expected) = command.expected_version.filter(|expected| *expected != current) {
-        let message =
-            format!("expected_version is {expected}, but the current version is {current}");
-        return Err(RejectionKind::Conflict.with_message(message));
-    }
-    // Below rules version 3, any `base_version` is taken as one of the current lineage.
-    if let Some(base) = command.base_version.filter(|_| request.has_version_3_rules()) {
+    let mut change = decode_expected_change(before, command)?;
+    if let Some(base) = command.base_version {
         state.check_base_version(Version(base))?;
     }
-    if let Some(base) = command.base_version.filter(|base| *base < current) {
+    if let Some(base) = command.base_version.filter(|base| *base < before.revision.version.0) {
         change = rebase_change(state, request, change, base, command.conflict_rule())?;
     }
     if change.operations.is_empty() && command.revoked_user.is_some() {
         return Ok(before.apply_empty_change(recovery));
     }
     let applied = before
-        .apply_requested_change(&change, Some(recovery), request.has_format_3_rules())
-        .map_err(|error| reject_as_invalid(describe_change_error(&change, error)))?;
+        .apply_requested_change(&change, Some(recovery))
+        .map_err(|error| reject_change(&change, error))?;
     check_sites(request, &change, before, &applied)?;
-    if command.is_unconfirmed && request.has_version_3_rules() {
+    if command.is_unconfirmed {
         check_losses(command, before, &applied)?;
     }
+    check_enrolments_and_nodes(request, before, &applied)?;
+    let operations = calls::derive_continuations(state, &applied);
+    if !operations.is_empty() {
+        change.operations.extend(operations);
+        let recovery = applied.delta.get_recovery().cloned();
+        return before.apply_requested_change(&change, recovery).map_err(reject_as_invalid);
+    }
+    Ok(applied)
+}
+
+/// Fails if `command.expected_version` is not that of `before`.
+pub(super) fn decode_expected_change(
+    before: &Snapshot,
+    command: &ChangeCommand,
+) -> Result<Change, Rejection> {
+    let change = Change::decode(&command.change).map_err(reject_as_invalid)?;
+    let current = before.revision.version.0;
+    if let Some(expected) = command.expected_version.filter(|expected| *expected != current) {
+        let message =
+            format!("expected_version is {expected}, but the current version is {current}");
+        return Err(RejectionKind::Conflict.with_message(message));
+    }
+    Ok(change)
+}
+
+pub(super) fn reject_change(change: &Change, error: ApplyChangeError) -> Rejection {
+    reject_as_invalid(describe_change_error(change, error))
+}
+
+pub(super) fn check_enrolments_and_nodes(
+    request: &Request,
+    before: &Snapshot,
+    applied: &Applied,
+) -> Result<(), Rejection> {
     if !matches!(request.command, Some(Command::StartVoice(_))) {
         let is_new = |user: &User| user.headsets.iter().any(|id| !before.is_enrolled(user.id, *id));
         if let Some(user) = applied.snapshot.iter_browser_users().find(|user| is_new(user)) {
             return Err(reject_browser_enrolment(user));
         }
     }
-    check_nodes(&before.topology, &applied.snapshot.topology, request.availability.as_ref())?;
-    if request.has_version_3_rules()
-        && let operations = calls::derive_continuations(state, &applied)
-        && !operations.is_empty()
-    {
-        change.operations.extend(operations);
-        let recovery = applied.delta.get_recovery().cloned();
-        return before.apply_requested_change(&change, recovery, true).map_err(reject_as_invalid);
-    }
-    Ok(applied)
+    check_nodes(&before.topology, &applied.snapshot.topology, request.availability.as_ref())
 }
 
 /// Fails if a change that committed after the risk check of `command` has given it a new risk.
@@ -202,15 +220,16 @@ impl SiteLimit<'_> {
     }
 }
 
-/// From rules version 3, the automatic sizing of sites, which any change can cause, is no such edit.
-pub(super) fn has_topology_edit(applied: &Applied, has_version_3_rules: bool) -> bool {
+/// The automatic sizing of sites, which any change can cause, is no such edit.
+pub(super) fn has_topology_edit(request: &Request, applied: &Applied) -> bool {
     let is_sizing = |change: Change| !change.operations.iter().any(Operation::changes_topology);
     applied.affected.topology
-        && !(has_version_3_rules && applied.delta.decode_change().is_ok_and(is_sizing))
+        && !(request.has_rule(Rule::ExemptSizing)
+            && applied.delta.decode_change().is_ok_and(is_sizing))
 }
 
 /// Checks the change's effect instead of its operations, which can rename what they refer to.
-fn check_sites(
+pub(super) fn check_sites(
     request: &Request,
     change: &Change,
     before: &Snapshot,
@@ -219,16 +238,16 @@ fn check_sites(
     if request.sites.is_empty() {
         return Ok(());
     }
-    if has_topology_edit(applied, request.has_version_3_rules()) {
+    if has_topology_edit(request, applied) {
         let message =
             format!("{:?} is limited to sites, and may not change sites or nodes", request.actor);
         return Err(RejectionKind::Forbidden.with_message(message));
     }
     let (limit, sides) = (SiteLimit::from(request), [before, &applied.snapshot]);
-    // From rules version 3, neither a new user's namesake nor a `Speaker` copy needs a right.
-    let exempts_copies = request.has_version_3_rules();
+    // Neither a new user's namesake nor a `Speaker` copy needs a right.
+    let exempts_copies = request.has_rule(Rule::ExactSiteLimits);
     // An operation that repeats a value has no effect to check, but blocks the undo of that value.
-    for operation in change.operations.iter().filter(|_| request.has_version_3_rules()) {
+    for operation in change.operations.iter().filter(|_| request.has_rule(Rule::ExactSiteLimits)) {
         use Operation::*;
         if let Mute(_) | Unmute(_) | Join(_) | UpdateUser(_) | UpdateChannel(_) | AddPatch(_) =
             operation

@@ -2,7 +2,8 @@
 
 use ring::digest;
 
-use crate::{ChangeCommand, Command, Request};
+use super::replay::remove_ignored_run_fields;
+use crate::{ChangeCommand, Command, Request, Rule};
 
 pub(super) const SHORT_FINGERPRINT_MASK: u32 = 0xffff;
 
@@ -23,13 +24,8 @@ pub(super) fn compute_fingerprint(request: &Request) -> u32 {
             (change.is_unconfirmed, change.idle_channels) = Default::default();
             change.change = change.unresolved_change.take().unwrap_or(change.change.clone());
         }
-        // 0.2.0 drops these fields, and must compute the same digest for the signed routes.
-        Command::RunScheduled(run) if !request.has_version_3_rules() => {
-            (run.superseded_reports, run.replacement_reports) = Default::default();
-            if let Some(change) = &mut run.change {
-                (change.is_unconfirmed, change.idle_channels, change.roster_scope) =
-                    Default::default();
-            }
+        Command::RunScheduled(run) if !request.has_rule(Rule::CurrentCommands) => {
+            remove_ignored_run_fields(run)
         }
         // Its key holds a random nonce, and its versions depend on the relay that passed it on.
         Command::Headset(_) => return 0,

@@ -4,23 +4,24 @@ use quayvox_routing::operation::*;
 use quayvox_routing::{Applied, Channel, ChannelId, SiteId, Snapshot, User, UserId, UserKind};
 
 use super::changes::has_topology_edit;
+use crate::{Request, Rule};
 
 /// Returns `None` if there is nothing to undo, or if the change altered a site, a node, a badge or a
 /// headset: certificates are bound to ids, which are never reused. Only its headset restores a
-/// sign-in or a call. Before rules version 3, it builds an extended patch anew.
+/// sign-in or a call.
 pub(super) fn build_inverse(
+    request: &Request,
     before: &Snapshot,
     applied: &Applied,
-    has_version_3_rules: bool,
 ) -> Option<Change> {
-    if has_topology_edit(applied, has_version_3_rules) {
+    if has_topology_edit(request, applied) {
         return None;
     }
     let after = &applied.snapshot;
     let mut builder = InverseBuilder { before, after, phases: Default::default() };
     for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
         builder.revert_channel(*id);
-        builder.revert_patch(*id, has_version_3_rules);
+        builder.revert_patch(*id, request.has_rule(Rule::PatchInverses));
     }
     for id in &applied.affected.users {
         builder.revert_user(*id)?;

@@ -27,8 +27,7 @@ pub(super) fn rebase_change(
     base_version: u64,
     rule: ConflictRule,
 ) -> Result<Change, Rejection> {
-    // From rules version 3, conflicts are decided by what the later changes edited.
-    let compares_edits = request.has_version_3_rules() && rule != ConflictRule::AnyChange;
+    let compares_edits = rule != ConflictRule::AnyChange;
     let edits = compares_edits.then(|| LaterEdits::collect(state, base_version)).transpose()?;
     // Nobody reviews a schedule's conflict, and its retry would overwrite the same edits.
     if let (Some(edits), Some(Command::RunScheduled(_))) = (&edits, &request.command) {
@@ -38,17 +37,23 @@ pub(super) fn rebase_change(
     let may_overlap =
         |operation: &Operation| edits.as_ref().is_none_or(|edits| edits.may_overlap(operation));
     let change = merge_change(state, change, base_version, rule, may_overlap)?;
-    if request.has_format_3_rules() {
-        check_channel_edits(state, &change, base_version)?;
-        if rule == ConflictRule::SameMembership {
-            check_membership_edits(state, &change, base_version)?;
-        }
-    }
+    check_later_edits(state, &change, base_version, rule)?;
     edits.iter().try_for_each(|edits| edits.check_names(&change))?;
-    if request.has_version_3_rules() {
-        check_holders_and_patches(state, &change, Version(base_version))?;
-    }
+    check_holders_and_patches(state, &change, Version(base_version))?;
     Ok(change)
+}
+
+pub(super) fn check_later_edits(
+    state: &State,
+    change: &Change,
+    base_version: u64,
+    rule: ConflictRule,
+) -> Result<(), Rejection> {
+    check_channel_edits(state, change, base_version)?;
+    if rule == ConflictRule::SameMembership {
+        check_membership_edits(state, change, base_version)?;
+    }
+    Ok(())
 }
 
 /// Fails if `change` names a pooled device whose holder changed after `base_version`, or edits a
@@ -94,7 +99,7 @@ fn check_holders_and_patches(
 
 /// Returns the operations of `change` that `rule` lets apply to `state`. `may_overlap` decides
 /// each [`Overlap::Possible`].
-fn merge_change(
+pub(super) fn merge_change(
     state: &State,
     mut change: Change,
     base_version: u64,

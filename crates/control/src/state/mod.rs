@@ -7,6 +7,7 @@ mod apply;
 mod audit_gaps;
 mod audit_log;
 mod audit_segment;
+mod backup_merge;
 mod badges;
 mod cancellations;
 mod certificates;
@@ -26,6 +27,7 @@ mod node_rules;
 mod principals;
 mod recording_right;
 mod records;
+mod replay;
 mod restore;
 #[cfg(test)]
 mod restore_tests;
@@ -67,6 +69,7 @@ pub(crate) use losses::summarize_loss;
 pub use principals::{Principals, TOKEN_ACTOR_PREFIX};
 pub use recording_right::RecordingRight;
 pub use records::*;
+pub(crate) use replay::{RULES_VERSION, Rule};
 pub use schedules::Schedules;
 pub use sessions::SignInSessions;
 pub use voices::{VoiceRecord, get_browser_user_name};
@@ -89,7 +92,7 @@ pub struct State {
     displaced_headsets: Vec<Arc<displaced_headsets::DisplacedHeadsets>>,
     /// Encoded states, by the time of the restore that replaced their audit log. Backups omit them.
     displaced_logs: OrdMap<i64, bytes::Bytes>,
-    /// The greatest `Request::rules_version` that every control node is known to implement.
+    /// The greatest `Request::rules_version` that was applied; 0 before version 3.
     pub(crate) rules_version: u32,
     pub audit: AuditLog,
     pub alerts: AlertLog,

@@ -135,7 +135,7 @@ impl Principals {
                 version - 1
             }
         };
-        account.version = if request.has_format_3_rules() { version } else { 0 };
+        account.version = if request.has_rule(Rule::AccountVersions) { version } else { 0 };
         let summary = format!("set account {:?} with role {:?}", account.name, account.role());
         self.accounts.insert(fold_name(&account.name), Arc::new(account));
         Ok(summary)
@@ -168,7 +168,10 @@ impl Principals {
         account.role = update.role.unwrap_or(account.role);
         let is_dispatcher = account.role() == AccessRole::Dispatcher;
         // The right was granted for the dispatcher's sites, and no other role has a site limit.
-        if !is_dispatcher && !account.sites.is_empty() && request.has_version_3_rules() {
+        if !is_dispatcher
+            && !account.sites.is_empty()
+            && request.has_rule(Rule::ExplicitRoleChanges)
+        {
             account.can_play_recordings = false;
         }
         match &update.sites {
@@ -184,7 +187,7 @@ impl Principals {
                     "sites must be set when a viewer becomes a dispatcher; ctl takes --site or --all-sites",
                 ));
             }
-            None if is_dispatcher && was_admin && request.has_version_3_rules() => {
+            None if is_dispatcher && was_admin && request.has_rule(Rule::ExplicitRoleChanges) => {
                 return Err(reject_as_invalid(
                     "sites must be set when an admin becomes a dispatcher; ctl takes --site or --all-sites",
                 ));

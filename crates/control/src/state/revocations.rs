@@ -66,7 +66,7 @@ fn digest_account_name(name: &str) -> u64 {
 /// Returns the rights of the records that `request` edits, or that the previous list has as edited.
 fn collect_edited_rights(state: &State, request: &Request) -> BTreeMap<u64, EditedRights> {
     let Principals { accounts, tokens } = &state.principals;
-    let edited = match request.command.as_ref().filter(|_| request.has_version_3_rules()) {
+    let edited = match request.command.as_ref().filter(|_| request.has_rule(Rule::ListedRights)) {
         Some(Command::PutAccount(account)) => Some(digest_account_name(&account.name)),
         Some(Command::UpdateAccount(update)) => Some(digest_account_name(&update.target.name)),
         Some(Command::SetRecordingRight(RecordingRight { actor, .. })) => {
@@ -179,16 +179,14 @@ pub(super) fn build_recovery_update(
         Some(Command::RedeemEnrolmentToken(redemption)) => {
             (digest_bytes(&redemption.hash), is_revocation)
         }
-        Some(Command::PutSession(session)) if request.has_format_3_rules() => {
+        Some(Command::PutSession(session)) if request.has_rule(Rule::SessionDigests) => {
             (digest_session(&session.id), lists_sessions())
         }
         Some(Command::RevokeSessions(SessionRevocation {
             account,
             id: None,
             has_account_digest: true,
-        })) if request.has_version_3_rules() => {
-            (digest_account_sessions(account), lists_sessions())
-        }
+        })) => (digest_account_sessions(account), lists_sessions()),
         Some(Command::RevokeSessions(SessionRevocation { id, .. })) => {
             (id.as_deref().map_or(ALL_SESSIONS_DIGEST, digest_session), lists_sessions())
         }
@@ -215,7 +213,8 @@ pub(super) fn count_missing_credentials(state: &State) -> usize {
 
 fn encode_list(state: &State, request: &Request) -> Bytes {
     let sessions = state.sessions.records.values();
-    let revoked = sessions.filter(|session| session.is_revoked && !request.has_format_3_rules());
+    let revoked =
+        sessions.filter(|session| session.is_revoked && !request.has_rule(Rule::SessionDigests));
     let list = CredentialList {
         revision: state.snapshot.revision.into(),
         digests: iter_credential_digests(state).collect(),
@@ -347,7 +346,7 @@ pub(super) fn adopt_revocations(state: &mut State, base: &Snapshot) {
     }
     // A lost version may have restored one of these, and another may have cancelled it.
     state.displaced_schedules.clear();
-    if state.rules_version >= 3 {
+    if state.has_rule(Rule::CancellationRecords) {
         cancelled.iter().for_each(|schedule| state.record_cancellation(schedule, 0));
         state.mark_cancellations_incomplete();
     }

@@ -67,7 +67,7 @@ impl Schedules {
         check_limit("bytes of scheduled changes", size, MAX_TOTAL_SIZE)?;
         let (actor, sites) = (request.actor.clone(), request.sites.clone());
         let mut record = ScheduledChange { actor, sites, result: None, ..schedule.clone() };
-        if request.has_version_3_rules() {
+        if request.has_rule(Rule::ScheduleOrder) {
             let last_number = self.records.values().map(|other| other.sequence_number).max();
             record.sequence_number = last_number.unwrap_or_default() + 1;
         }
@@ -87,7 +87,8 @@ impl Schedules {
     ) -> Result<Arc<ScheduledChange>, Rejection> {
         let schedule =
             self.records.get(id).ok_or_else(|| reject_as_missing("scheduled change", id))?;
-        let is_author = request.has_format_3_rules() && request.actor == schedule.actor;
+        let is_author =
+            request.has_rule(Rule::ScheduleOwnership) && request.actor == schedule.actor;
         if !is_author && !covers_sites(&request.sites, &schedule.sites) {
             return Err(RejectionKind::Forbidden.with_message(format!(
                 "scheduled change {:?} covers sites that {:?} may not change",
@@ -104,7 +105,7 @@ impl Schedules {
     ) -> Result<String, Rejection> {
         let schedule = self.authorize_edit(request, id)?;
         match &schedule.result {
-            Some(result) if result.error.is_none() && request.has_format_3_rules() => {
+            Some(result) if result.error.is_none() && request.has_rule(Rule::ScheduleOwnership) => {
                 let remedy =
                     result.version.map(|version| format!("; to revert it, undo version {version}"));
                 Err(RejectionKind::Conflict.with_message(format!(
@@ -182,15 +183,15 @@ impl Schedules {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for schedule in self.records.values() {
             let Some(result) = &schedule.result else { continue };
-            // Before version 3, a plain run could displace one that awaited a person.
             let kind = [result.error.is_some(), result.held_back.is_some()]
-                .map(|is_unresolved| is_unresolved && request.has_version_3_rules());
+                .map(|is_unresolved| is_unresolved && request.has_rule(Rule::ScheduleOrder));
             groups.entry(kind).or_default().push((result.time_ms, schedule.id.clone()));
         }
         for (kind, finished) in groups {
             let is_unresolved = kind.contains(&true);
             let max_count = if is_unresolved { MAX_UNRESOLVED_COUNT } else { MAX_FINISHED_COUNT };
-            let max_excess_count = if request.has_version_3_rules() { usize::MAX } else { 1 };
+            let max_excess_count =
+                if request.has_rule(Rule::ScheduleOrder) { usize::MAX } else { 1 };
             let excess_count = finished.len().saturating_sub(max_count).min(max_excess_count);
             for (_, oldest) in BTreeSet::from_iter(finished).into_iter().take(excess_count) {
                 self.records.remove(&oldest);

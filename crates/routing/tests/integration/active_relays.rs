@@ -57,7 +57,7 @@ fn the_active_relay_count_follows_the_users_unless_it_is_set() {
 #[test]
 fn replaying_a_change_that_predates_spares_leaves_all_relays_active() {
     let change = Change::from_iter(list_setup_operations());
-    let applied = Snapshot::new(Lineage(1)).apply_requested_change(&change, None, false).unwrap();
+    let applied = Snapshot::new(Lineage(1)).replay_change_without_right_ids(&change, None).unwrap();
     assert_eq!(count_active_relays(&applied.snapshot), [8, 8]);
 }
 

@@ -63,7 +63,7 @@ fn passes_no_id_to_a_priority_channel_an_existing_right_or_one_of_several_succes
 #[test]
 fn a_delta_without_ids_yields_the_id_that_a_snapshot_without_ids_decodes_to() {
     let (snapshot, change) = (create_snapshot(), move_user("gang", "gang 2").into());
-    let delta = snapshot.apply_requested_change(&change, None, false).unwrap().delta;
+    let delta = snapshot.replay_change_without_right_ids(&change, None).unwrap().delta;
     let snapshot = snapshot.apply_delta(&delta).unwrap().snapshot;
     let channel = snapshot.find_channel("gang 2").unwrap();
     assert_eq!(channel.speakers[&UserId(1)].right_id, RightId::from_channel(channel.id));

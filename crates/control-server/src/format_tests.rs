@@ -1,4 +1,4 @@
-//! Every version must open the files in `fixtures/`, which `fixtures/generate.sh` wrote.
+//! Opens the files in `fixtures/format-*`. `release_tests` has those of later releases.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -56,7 +56,7 @@ pub fn load_node_credentials(format_version: u32, file_name: &str) -> Credential
 }
 
 pub fn open_as_owner(
-    directory: &TempDir,
+    directory: impl AsRef<Path>,
     credentials: &Credentials,
 ) -> Result<(Disk, DiskState), OpenDiskError> {
     let read_topology = |entries: &_| {
@@ -64,7 +64,7 @@ pub fn open_as_owner(
             .or_else(|| quayvox_relay::read_stored_topology(entries))
     };
     let owner = DiskOwner::new(credentials, read_topology).unwrap();
-    Disk::open(directory.path(), &directory.path().join("run"), &owner)
+    Disk::open(directory.as_ref(), &directory.as_ref().join("run"), &owner)
 }
 
 fn open_data_directory(format_version: u32, file_name: &str) -> DiskState {

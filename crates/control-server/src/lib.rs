@@ -21,6 +21,8 @@ mod previews;
 mod quality_store;
 mod recordings;
 #[cfg(test)]
+mod release_tests;
+#[cfg(test)]
 mod released_directory_tests;
 mod route_archive;
 mod route_archive_backfill;

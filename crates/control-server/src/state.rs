@@ -11,6 +11,7 @@ use std::sync::Arc;
 use quayvox_api::types::{Alert, ClusterStatus, Health, NodeHealth, NodeLoad, NodeStatus};
 use quayvox_control::{Evidence, Refusal, State, Status};
 use quayvox_node::quic::Statistics;
+use quayvox_protocol::access::SoftwareVersion;
 use quayvox_routing::{Node, NodeId, Revision, Role, SiteId, Topology};
 
 use self::problems::{collect_problems, is_node_degraded};
@@ -170,7 +171,16 @@ impl NodeState {
         });
         let own_rate = (node.id == self.status.node).then_some(self.status.requests_per_s);
         let requests_per_s = own_rate.or(peer.map(|peer| peer.requests_per_s));
+        let software_version = match node.role {
+            _ if node.id == self.status.node => Some(SoftwareVersion::CURRENT),
+            Role::Control => peer.and_then(|peer| peer.software_version),
+            Role::Relay => report
+                .and(self.soft.relay_health.get(&node.id))
+                .and_then(|health| health.software_version),
+            _ => self.recorders.load().get(&node.id).and_then(|health| health.software_version),
+        };
         NodeStatus {
+            software_version: software_version.map(|version| version.to_string()),
             spare,
             id: node.id,
             name: node.name.to_string(),

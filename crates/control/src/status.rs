@@ -69,6 +69,7 @@ pub struct PeerStatus {
     pub revision: Option<Revision>,
     pub disk_health: DiskHealth,
     pub is_archive_failing: bool,
+    pub software_version: Option<quayvox_protocol::access::SoftwareVersion>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -141,6 +141,8 @@ pub(crate) struct Heartbeat {
     /// The last ended term that the sender's process led, and its commit index at that end.
     #[prost(message, optional, tag = 25)]
     pub final_commit: Option<LogPosition>,
+    #[prost(message, optional, tag = 60)]
+    pub software_version: Option<quayvox_protocol::access::SoftwareVersion>,
 }
 
 /// What one node hears from the relays. The node with the greatest should lead a verification.

@@ -174,6 +174,7 @@ impl Recorder {
             has_found_damage: self.has_found_damage,
             silent_relays: silent.map(|(relay, _)| relay.0).collect(),
             sent_at_micros: now.as_micros(),
+            software_version: Some(quayvox_protocol::access::SoftwareVersion::CURRENT),
             is_backfilling: is_unstarted
                 || !self.collect_backfill_sources(&self.topology).is_empty()
                 || (now < self.gaps_reported_until || self.partner.is_unreachable)

@@ -63,6 +63,9 @@ pub struct NodeStatus {
     /// A relay that takes headsets only when active relays of its site have failed.
     #[serde(default)]
     pub spare: bool,
+    /// Null for an unreachable node, and for one that runs a release before 0.3.0.
+    #[serde(default)]
+    pub software_version: Option<String>,
     pub applied_version: Option<Version>,
     /// How many versions the node is behind the answering node.
     pub version_lag: Option<u64>,

@@ -195,3 +195,16 @@ fn an_emergency_is_a_problem_if_no_recipient_is_online_or_none_acknowledges_it()
         assert_eq!(state.list_alerts()[0].provisional, is_open);
     }
 }
+
+#[test]
+fn the_status_has_the_software_version_of_each_reachable_node_that_reports_one() {
+    let mut state = create_state();
+    let version = Some(quayvox_protocol::access::SoftwareVersion::CURRENT);
+    for relay in [1, 2] {
+        send_health(&mut state, relay, |health| health.software_version = version);
+    }
+    state.soft.mark_unreachable(NodeId(2));
+    let nodes = state.build_status().nodes;
+    let versions = Vec::from_iter(nodes.iter().map(|node| node.software_version.as_deref()));
+    assert_eq!(versions, [Some(env!("CARGO_PKG_VERSION")), None, None, None]);
+}

@@ -319,6 +319,7 @@ impl Control {
                 node,
                 requests_per_s: heartbeat.map_or(0, |heartbeat| heartbeat.requests_per_s),
                 is_reachable: heartbeat.is_some(),
+                software_version: heartbeat.and_then(|heartbeat| heartbeat.software_version),
                 is_archive_failing: heartbeat.is_some_and(|heartbeat| heartbeat.is_archive_failing),
                 is_recovering: heartbeat.is_some_and(|heartbeat| heartbeat.is_recovering),
                 revision: heartbeat.map(|heartbeat| heartbeat.revision.into()),

@@ -140,6 +140,8 @@ pub struct RelayHealth {
     /// The SHA-256 hashes of the certificates that browsers may get from this relay.
     #[prost(bytes = "bytes", repeated, tag = "41")]
     pub gateway_certificate_hashes: Vec<bytes::Bytes>,
+    #[prost(message, optional, tag = "60")]
+    pub software_version: Option<crate::access::SoftwareVersion>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

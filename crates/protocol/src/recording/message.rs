@@ -151,6 +151,8 @@ pub struct RecorderHealth {
     /// The recorder is copying older records from its partner.
     #[prost(bool, tag = 9)]
     pub is_backfilling: bool,
+    #[prost(message, optional, tag = 60)]
+    pub software_version: Option<crate::access::SoftwareVersion>,
 }
 
 /// Asks for a page of the batches of `relay` that ended after `from_ms`, up to and including `until_ms`.

@@ -78,6 +78,7 @@ impl HealthDetector {
             self.outage = Some(HeadsetOutage { silent_count, reachable_count });
         }
         let health = RelayHealth {
+            software_version: Some(quayvox_protocol::access::SoftwareVersion::CURRENT),
             is_disk_failing: sample.is_disk_failing,
             has_found_disk_damage: sample.has_found_disk_damage,
             heard_control_nodes: sample.heard_control_nodes,

@@ -100,11 +100,13 @@ pub fn format_status(status: &ClusterStatus) -> String {
             ),
             node.site.clone(),
             format!("{:?}", node.health).to_lowercase(),
+            format_optional(node.software_version.as_ref()),
             format_optional(node.applied_version),
             format_optional(node.load.as_ref().map(|load| format_load(node.role, load))),
         ]
     });
-    let table = format_table(["NODE", "ROLE", "SITE", "HEALTH", "VERSION", "LOAD"], rows);
+    let table =
+        format_table(["NODE", "ROLE", "SITE", "HEALTH", "SOFTWARE", "VERSION", "LOAD"], rows);
     let ClusterStatus {
         node, version, lineage, user_count, online_user_count, channel_count, ..
     } = status;

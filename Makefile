@@ -81,6 +81,9 @@ acceptance-wifi:
 acceptance-audio: .venv/acceptance.installed
 	cargo test --locked --release --package quayvox --test headset -- --ignored --test-threads 1
 	$(PYTHON) tools/measure_speech_quality.py
+	@tools/install-packages.sh asterisk-core-sounds-en lincity-ng-data scratch \
+		$(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-g722)
+	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_intelligibility.py
 
 acceptance-console:
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/console_benchmark.py shift-change

@@ -78,6 +78,8 @@ At 40 dB SNR the -56 dBFS floor clipped 72 ms once, so it is now -60 dBFS.
 
 ## Gain control
 
+What counts as speech has since changed: see [gain-control.md](gain-control.md).
+
 Gain adapts only on frames that the detector calls speech, and leaves -26 to -16 dBFS alone, so a
 well-set microphone is untouched. Inputs of -44, -24 and -14 dBFS leave at -28.3, -24.4 and
 -16.4 dBFS, with PESQ 4.56, 4.64 (the scale's maximum) and 4.56.

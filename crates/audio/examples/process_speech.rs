@@ -20,6 +20,8 @@ enum Stage {
         pre_roll_frame_count: usize,
     },
     GainControl,
+    /// Writes 1 for each sample of a frame with speech, -1 for an idle one, and 0 for the others
+    Activity,
     /// The mixer's limiter, in 2.5 ms blocks
     Limiter,
     Rnnoise,
@@ -116,6 +118,15 @@ fn main() -> Result<(), Box<dyn Error>> {
             for frame in frames {
                 detector.process_frame(frame);
                 gain_control.process_frame(frame, detector.get_score());
+            }
+        }
+        Stage::Activity => {
+            let (mut detector, mut attenuator) =
+                (VoiceDetector::default(), IdleAttenuator::default());
+            for frame in frames {
+                let is_speech = detector.process_frame(frame);
+                let is_idle = attenuator.detect_idle_frame(frame, &detector);
+                frame.fill(f32::from(is_speech) - f32::from(is_idle));
             }
         }
         Stage::Limiter => {

@@ -1,9 +1,10 @@
 //! Automatic gain control for the microphone, followed by a limiter. It adds no delay. See
-//! `journal/microphone-processing.md`.
+//! `journal/gain-control.md`.
 
 use std::collections::VecDeque;
 
 use crate::limiter::Limiter;
+use crate::syllable_detector::SyllableDetector;
 use crate::{FRAME_SAMPLE_COUNT, FrameSamples, measure_rms};
 
 /// Speech between -26 and -16 dBFS is left unchanged.
@@ -34,12 +35,19 @@ const MIN_WEARER_RATIO: f32 = 0.5;
 const QUIET_SEGMENT_INTERVAL: usize = 24;
 /// The first 2 s after a press of the talk button are the wearer's, at any level.
 const PRESS_SEGMENT_COUNT: usize = 4;
+/// Noise imitates a syllable every few minutes, so the wearer's level needs three recent ones, or
+/// one just after a press.
+const MIN_SYLLABLE_SCORE: f32 = 2.5;
+const MAX_SYLLABLE_SCORE: f32 = 4.0;
+/// The score loses one syllable in 15 s.
+const SYLLABLE_SCORE_DECAY_PER_SEGMENT: f32 = 1.0 / 30.0;
 
 #[derive(Clone, Debug, Default)]
 struct Segment {
     frame_count: usize,
     speech_count: usize,
     speech_energy: f32,
+    syllable_count: u8,
     /// The least and the greatest power of a frame.
     power_range: Option<(f32, f32)>,
     has_risen: bool,
@@ -88,6 +96,11 @@ impl<const CAPACITY: usize> LevelWindow<CAPACITY> {
 #[derive(Clone, Debug)]
 pub struct GainControl {
     segment: Segment,
+    syllable_detector: SyllableDetector,
+    syllable_score: f32,
+    had_syllable: bool,
+    /// The levels of voiced segments, until `syllable_score` confirms a voice or returns to 0.
+    unconfirmed_levels: Vec<f32>,
     wearer_levels: LevelWindow<WEARER_SEGMENT_COUNT>,
     recent_levels: LevelWindow<RECENT_SEGMENT_COUNT>,
     quiet_segment_count: usize,
@@ -101,6 +114,10 @@ impl Default for GainControl {
     fn default() -> Self {
         Self {
             segment: Segment::default(),
+            syllable_detector: SyllableDetector::default(),
+            syllable_score: 0.0,
+            had_syllable: false,
+            unconfirmed_levels: Vec::new(),
             wearer_levels: LevelWindow::default(),
             recent_levels: LevelWindow::default(),
             quiet_segment_count: 0,
@@ -118,16 +135,14 @@ impl GainControl {
         self.remaining_press_segments = PRESS_SEGMENT_COUNT;
     }
 
-    /// Scales `samples`. The gain adapts only during speech, so noise in pauses is not raised.
+    /// Scales `samples`. Only voiced speech raises the gain.
     /// `speech_score` is their [`crate::VoiceDetector::get_score`].
     pub fn process_frame(&mut self, samples: &mut FrameSamples, speech_score: f32) {
         let previous_gain = self.gain;
         self.segment.record_frame(measure_rms(samples).powi(2), speech_score > MIN_SPEECH_SCORE);
+        self.segment.syllable_count += u8::from(self.syllable_detector.process_frame(samples));
         if self.segment.frame_count == SEGMENT_FRAME_COUNT {
-            if let Some(rms) = std::mem::take(&mut self.segment).get_speech_rms() {
-                self.update_target_gain(rms);
-            }
-            self.remaining_press_segments = self.remaining_press_segments.saturating_sub(1);
+            self.finish_segment();
         }
         self.gain = (self.target_gain)
             .clamp(self.gain / MAX_DECREASE_PER_FRAME, self.gain * MAX_INCREASE_PER_FRAME);
@@ -138,11 +153,34 @@ impl GainControl {
         self.limiter.process_block(samples);
     }
 
-    fn update_target_gain(&mut self, rms: f32) {
+    fn finish_segment(&mut self) {
+        let segment = std::mem::take(&mut self.segment);
+        self.syllable_score = (self.syllable_score + f32::from(segment.syllable_count)
+            - SYLLABLE_SCORE_DECAY_PER_SEGMENT)
+            .clamp(0.0, MAX_SYLLABLE_SCORE);
+        if self.syllable_score == 0.0 || self.unconfirmed_levels.len() > WEARER_SEGMENT_COUNT {
+            self.unconfirmed_levels.clear();
+        }
+        // The segment after a syllable holds the unvoiced or weaker end of the phrase.
+        let has_syllable = segment.syllable_count > 0;
+        let is_voiced = std::mem::replace(&mut self.had_syllable, has_syllable) || has_syllable;
+        if let Some(rms) = segment.get_speech_rms() {
+            self.recent_levels.record_level(rms);
+            self.unconfirmed_levels.extend(is_voiced.then_some(rms));
+            if self.syllable_score >= MIN_SYLLABLE_SCORE || self.remaining_press_segments > 0 {
+                for rms in std::mem::take(&mut self.unconfirmed_levels) {
+                    self.record_voice_level(rms);
+                }
+            }
+            self.update_target_gain();
+        }
+        self.remaining_press_segments = self.remaining_press_segments.saturating_sub(1);
+    }
+
+    fn record_voice_level(&mut self, rms: f32) {
         let is_quiet = self.remaining_press_segments == 0
             && self.wearer_levels.trimmed_mean.is_some_and(|mean| rms < MIN_WEARER_RATIO * mean);
         self.quiet_segment_count += usize::from(is_quiet);
-        self.recent_levels.record_level(rms);
         let is_transient =
             self.recent_levels.trimmed_mean.is_some_and(|mean| rms > MAX_RECENT_RATIO * mean);
         if !is_transient
@@ -150,9 +188,12 @@ impl GainControl {
         {
             self.wearer_levels.record_level(rms);
         }
+    }
+
+    fn update_target_gain(&mut self) {
         // Before there is a trimmed mean, the loudest segment gives a gain that is not too high.
-        let loudest_rms = self.wearer_levels.levels.iter().copied().fold(rms, f32::max);
-        let wearer_rms = self.wearer_levels.trimmed_mean.unwrap_or(loudest_rms);
+        let loudest_rms = self.wearer_levels.levels.iter().copied().reduce(f32::max);
+        let wearer_rms = self.wearer_levels.trimmed_mean.or(loudest_rms).unwrap_or(MIN_SPEECH_RMS);
         let max_gain = self.recent_levels.trimmed_mean.map_or(MAX_GAIN, |rms| MAX_SPEECH_RMS / rms);
         self.target_gain = (MIN_SPEECH_RMS / wearer_rms).clamp(1.0, MAX_GAIN).min(max_gain);
     }

@@ -38,10 +38,31 @@ pub(crate) fn compute_spectrum(samples: &FrameSamples) -> Spectrum {
     std::array::from_fn(|index| bins[FIRST_BIN_INDEX + index].norm_sqr() + MIN_BIN_POWER)
 }
 
+/// Returns each bin's part of the mean square of the frame's samples, from 300 Hz up.
+fn iter_speech_band_powers(spectrum: &Spectrum) -> impl Iterator<Item = f32> {
+    let bins = spectrum.iter().zip(FIRST_BIN_INDEX..).skip(RUMBLE_BIN_COUNT);
+    bins.map(|(power, bin_index)| 2.0 * power / (TAU * bin_index as f32).powi(2))
+}
+
 /// Returns the mean square of the frame's samples above 300 Hz.
 pub(crate) fn measure_speech_band_power(spectrum: &Spectrum) -> f32 {
-    let bins = spectrum.iter().zip(FIRST_BIN_INDEX..).skip(RUMBLE_BIN_COUNT);
-    bins.map(|(power, bin_index)| 2.0 * power / (TAU * bin_index as f32).powi(2)).sum()
+    iter_speech_band_powers(spectrum).sum()
+}
+
+/// Returns the share of the power above 300 Hz that is in bins 11 dB above the median of their neighbours.
+pub(crate) fn measure_tonal_share(spectrum: &Spectrum) -> f32 {
+    /// A bin of Gaussian noise exceeds this about once in 100.
+    const MIN_PEAK_RATIO: f32 = 12.0;
+    const BAND_BIN_COUNT: usize = 31;
+    let is_peak = |index: usize| {
+        let start = index.saturating_sub(BAND_BIN_COUNT / 2).min(BIN_COUNT - BAND_BIN_COUNT);
+        let band = spectrum[start..][..BAND_BIN_COUNT].iter();
+        band.filter(|power| spectrum[index] > MIN_PEAK_RATIO * **power).count() > BAND_BIN_COUNT / 2
+    };
+    let powers = iter_speech_band_powers(spectrum).zip(RUMBLE_BIN_COUNT..);
+    let tonal_power: f32 =
+        powers.filter(|(_, index)| is_peak(*index)).map(|(power, _)| power).sum();
+    tonal_power / measure_speech_band_power(spectrum)
 }
 
 /// Returns the least-squares line through `log_powers` over the logarithm of frequency, as the

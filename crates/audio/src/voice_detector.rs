@@ -9,7 +9,7 @@ use std::f32::consts::LN_2;
 use crate::FrameSamples;
 use crate::spectrum::{
     BIN_COUNT, NoiseEstimate, NoiseEstimator, Spectrum, compute_spectrum, fit_tilt,
-    measure_speech_band_power,
+    measure_speech_band_power, measure_tonal_share,
 };
 
 /// The level score above which a frame is louder than the noise. Gaussian noise averages 23.
@@ -29,6 +29,9 @@ const MAX_NOISE_GAIN: f32 = 4.0;
 const NOISE_GAIN_SMOOTHING: f32 = 0.2;
 /// 500 ms, which spans the pauses between words and keeps a final consonant.
 const HANGOVER_FRAME_COUNT: u32 = 25;
+/// A sound is tonal if peaks hold this share of its power, with a time constant of 10 frames.
+const MIN_TONAL_SHARE: f32 = 0.2;
+const TONAL_SHARE_SMOOTHING: f32 = 0.1;
 
 #[derive(Clone, Debug, Default)]
 pub struct VoiceDetector {
@@ -43,6 +46,7 @@ pub struct VoiceDetector {
     unconfirmed_bitmap: u32,
     shape_score: f32,
     mean_shape_score: f32,
+    mean_tonal_share: f32,
 }
 
 impl VoiceDetector {
@@ -52,6 +56,8 @@ impl VoiceDetector {
         let is_audible = measure_speech_band_power(&spectrum) >= MIN_SPEECH_POWER;
         let (level_score, shape_score) =
             self.score_spectrum(&spectrum).filter(|_| is_audible).unwrap_or_default();
+        self.mean_tonal_share +=
+            TONAL_SHARE_SMOOTHING * (measure_tonal_share(&spectrum) - self.mean_tonal_share);
         self.noise.record_frame(spectrum);
         self.shape_score = shape_score;
 
@@ -68,6 +74,15 @@ impl VoiceDetector {
         let is_steady = (self.unconfirmed_bitmap >> 1).count_ones() < UNSTEADY_PERIOD_COUNT;
         let is_speech = has_new_shape || is_louder && (is_confirmed || is_steady);
         update_hangover(&mut self.remaining_hangover_frames, is_speech)
+    }
+
+    /// Returns the latest result of `process_frame`.
+    pub(crate) fn is_open(&self) -> bool {
+        self.remaining_hangover_frames > 0
+    }
+
+    pub(crate) fn is_tonal(&self) -> bool {
+        self.mean_tonal_share > MIN_TONAL_SHARE
     }
 
     /// Returns the latest frame's log-likelihood ratio of speech to noise of any level and tilt.

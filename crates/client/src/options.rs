@@ -39,7 +39,7 @@ pub struct Options {
     /// Play no cue sounds; their events are still printed
     #[arg(long)]
     pub(crate) no_cues: bool,
-    /// Leave the microphone's level unchanged
+    /// Leave the microphone's level unchanged, also while it is idle and someone else speaks
     #[arg(long)]
     pub(crate) no_gain_control: bool,
     /// Remove a loudspeaker's sound from the microphone, which takes 9 ms of the deadline

@@ -135,7 +135,11 @@ fn gain_control_levels_quiet_and_loud_speech() {
         let (mut detector, mut gain_control) = (VoiceDetector::default(), GainControl::default());
         let mut frame = [0.0; FRAME_SAMPLE_COUNT];
         for frame_index in 0..400 {
-            frame = create_tone(500, if frame_index % 40 < 10 { 0.0 } else { amplitude }, 0);
+            // Syllables of 300 ms, whose pitch rises from 300 to 420 Hz, and pauses of 100 ms.
+            frame = std::array::from_fn(|index| {
+                let time = ((frame_index % 20) * FRAME_SAMPLE_COUNT + index) as f32 / 48e3 - 0.1;
+                f32::from(time >= 0.0) * amplitude * (TAU * time * (300.0 + 200.0 * time)).sin()
+            });
             detector.process_frame(&frame);
             gain_control.process_frame(&mut frame, detector.get_score());
             assert!(measure_peak(&frame) < 0.98);

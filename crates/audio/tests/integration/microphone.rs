@@ -157,6 +157,86 @@ fn gain_stays_unchanged_when_noise_rises_before_any_speech() {
     }
 }
 
+/// Returns steel that rings once a second on average.
+fn generate_impacts(seed: u64, seconds: usize, level_dbfs: f32) -> Vec<f32> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut samples = vec![0.0; seconds * SECOND];
+    for _ in 0..seconds {
+        let start_index = rng.random_range(0..samples.len());
+        for _ in 0..6 {
+            let frequency = 150.0 * 30f32.powf(rng.random());
+            let decay_s = rng.random_range(0.02..0.2);
+            for (index, sample) in samples[start_index..].iter_mut().take(SECOND).enumerate() {
+                let time = index as f32 / SECOND as f32;
+                *sample += (TAU * frequency * time).sin() * (-time / decay_s).exp();
+            }
+        }
+    }
+    scale_to_level(&samples, level_dbfs)
+}
+
+/// Returns a tone with three harmonics, which is silent while `get_frequency(time_s)` is 0.
+fn generate_signal(seconds: usize, level_dbfs: f32, get_frequency: FrequencyCurve) -> Vec<f32> {
+    let mut phase = 0.0;
+    let samples = (0..seconds * SECOND).map(|index| {
+        phase = (phase + get_frequency(index as f32 / SECOND as f32) / SECOND as f32) % 1.0;
+        (TAU * phase).sin() + 0.5 * (2.0 * TAU * phase).sin() + 0.3 * (3.0 * TAU * phase).sin()
+    });
+    let samples: Vec<_> = samples.collect();
+    let differences: Vec<_> = samples.windows(2).map(|pair| pair[1] - pair[0]).collect();
+    scale_to_level(&differences, level_dbfs)
+}
+
+type FrequencyCurve = fn(f32) -> f32;
+
+const SIGNALS: [(&str, FrequencyCurve); 6] = [
+    ("steady horn", |_| 310.0),
+    ("horn blasts", |time| 220.0 * f32::from(time % 0.8 < 0.4)),
+    ("reversing alarm", |time| 1200.0 * f32::from(time % 0.8 < 0.4)),
+    ("wailing siren", |time| 700.0 + 350.0 * (TAU * time / 4.0).sin()),
+    ("yelping siren", |time| 1100.0 + 450.0 * (TAU * time * 3.0).sin()),
+    ("whistle", |time| 2900.0 + 140.0 * (TAU * time * 35.0).sin()),
+];
+
+#[test]
+fn impacts_and_signals_do_not_raise_the_gain() {
+    for level_dbfs in [-52.0, -38.0] {
+        let impacts = (0..4).map(|seed| ("impacts", generate_impacts(seed, 60, level_dbfs)));
+        let signals = SIGNALS.map(|(name, signal)| (name, generate_signal(20, level_dbfs, signal)));
+        for (name, mut samples) in impacts.chain(signals) {
+            add_samples(&mut samples, &NOISES[3].generate_samples(60, level_dbfs - 10.0));
+            let max_gain_db = process_frames(&samples).1.into_iter().fold(0.0, f32::max);
+            assert!(max_gain_db < 1.0, "{name} at {level_dbfs} dBFS: gain {max_gain_db} dB");
+        }
+    }
+}
+
+fn find_idle_frames(samples: &[f32]) -> Vec<bool> {
+    let (mut detector, mut attenuator) = (VoiceDetector::default(), IdleAttenuator::default());
+    let flags = samples.as_chunks().0.iter().map(|frame| {
+        detector.process_frame(frame);
+        attenuator.detect_idle_frame(frame, &detector)
+    });
+    flags.collect()
+}
+
+#[test]
+fn noise_is_idle_but_a_lasting_signal_or_a_loud_sound_is_not() {
+    for noise in NOISES {
+        let background = noise.generate_samples(20, -40.0);
+        let idle_share = compute_share(find_idle_frames(&background).into_iter().skip(250));
+        assert!(idle_share > 0.7, "{noise:?}: idle_share {idle_share}");
+        let signals = SIGNALS.map(|(name, signal)| (name, generate_signal(18, -36.0, signal)));
+        for (name, sound) in signals.into_iter().chain([("roar", HISS.generate_samples(18, -20.0))])
+        {
+            let mut samples = background.clone();
+            add_samples(&mut samples[2 * SECOND..], &sound);
+            let idle_index = find_idle_frames(&samples)[100..].iter().position(|is_idle| *is_idle);
+            assert_eq!(idle_index, None, "{name} in {noise:?}");
+        }
+    }
+}
+
 #[test]
 fn quiet_speech_has_its_level_again_soon_after_a_horn_or_an_overload() {
     let horn: Vec<_> = (0..SECOND / 2).map(|index| (index % 120) as f32 / 120.0 - 0.5).collect();

@@ -102,6 +102,11 @@ impl Listener {
         self.output_level = measure_peak(output);
     }
 
+    pub fn is_playing_speech(&self) -> bool {
+        let mut stamps = self.active.iter().filter_map(|talker| talker.playout.get_playing_tag());
+        stamps.any(|stamp| stamp.level.may_be_speech())
+    }
+
     pub fn get_next_render_time(&self, outputs: &Outputs) -> Option<LocalTime> {
         let is_audible = || {
             self.output_level > SILENCE_LEVEL

@@ -118,7 +118,8 @@ impl BurstSender {
                 frame = PcmFrame::create_silence(frame.captured_at);
             }
             context.uplink.level = frame.level;
-            let payload = self.get_microphone().encode_frame(&mut frame);
+            let may_lower = burst.trigger == Trigger::HandsFree && context.is_playing_speech;
+            let payload = self.get_microphone().encode_frame(&mut frame, may_lower);
             self.send_frame(frame.captured_at, payload, is_last, context);
         }
     }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use quayvox_audio::{
-    Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, GainControl, Payload, VoiceDetector,
-    apply_fade_in, apply_fade_out, clamp_sample, convert_samples_to_duration, measure_rms,
+    Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, GainControl, IdleAttenuator, Payload,
+    VoiceDetector, apply_fade_in, apply_fade_out, clamp_sample, convert_samples_to_duration,
+    measure_rms,
 };
 use quayvox_protocol::datagram::SpeechLevel;
 use quayvox_protocol::time::LocalTime;
@@ -25,6 +26,8 @@ pub(super) struct PcmFrame {
     speech_score: f32,
     /// Set by `Microphone::detect_voice`.
     pub level: SpeechLevel,
+    /// It holds only background noise. Set by `Microphone::detect_voice`.
+    is_idle: bool,
 }
 
 impl PcmFrame {
@@ -34,6 +37,7 @@ impl PcmFrame {
             captured_at,
             speech_score: 0.0,
             level: SpeechLevel::SILENT,
+            is_idle: false,
         }
     }
 }
@@ -50,6 +54,7 @@ pub(super) struct Microphone {
     /// The latest frame that voice activation did not send.
     pub pre_roll: Option<PcmFrame>,
     gain_control: Option<GainControl>,
+    idle_attenuator: IdleAttenuator,
     /// Exists only during a burst, so no audio of one burst reaches the next one's channel.
     encoder: Option<Encoder>,
 }
@@ -65,6 +70,7 @@ impl Microphone {
             open_frame_count: 0,
             pre_roll: None,
             gain_control: has_gain_control.then(GainControl::default),
+            idle_attenuator: IdleAttenuator::default(),
             encoder: None,
         }
     }
@@ -116,6 +122,8 @@ impl Microphone {
         let is_speech = self.voice_detector.process_frame(&frame.samples);
         frame.speech_score = self.voice_detector.get_score();
         frame.level = SpeechLevel::new(20.0 * measure_rms(&frame.samples).log10(), is_speech);
+        frame.is_idle =
+            self.idle_attenuator.detect_idle_frame(&frame.samples, &self.voice_detector);
         is_speech
     }
 
@@ -148,11 +156,13 @@ impl Microphone {
         self.encoder = None;
     }
 
-    /// A frame that fails to encode gets an empty payload, which listeners conceal.
-    pub fn encode_frame(&mut self, frame: &mut PcmFrame) -> Payload {
+    /// A frame that fails to encode gets an empty payload, which listeners conceal. With `may_lower`,
+    /// gain control lowers an idle frame.
+    pub fn encode_frame(&mut self, frame: &mut PcmFrame, may_lower: bool) -> Payload {
         let samples = &mut frame.samples;
         if let Some(gain_control) = &mut self.gain_control {
             gain_control.process_frame(samples, frame.speech_score);
+            self.idle_attenuator.process_frame(samples, may_lower && frame.is_idle);
         }
         if self.encoder.is_none() {
             self.encoder = Encoder::new(EncoderConfig::default()).ok();
@@ -173,13 +183,16 @@ mod tests {
         for frame_index in 0..400 {
             let amplitude = if frame_index / 10 % 2 == 0 { 0.0 } else { 0.014 };
             let samples: FrameSamples = std::array::from_fn(|index| {
-                offset + amplitude * (std::f32::consts::TAU * index as f32 / 120.0).sin()
+                let time = ((frame_index as usize % 10) * FRAME_SAMPLE_COUNT + index) as f32 / 48e3;
+                // The pitch rises from 300 to 380 Hz in each word.
+                offset + amplitude * (std::f32::consts::TAU * time * (300.0 + 200.0 * time)).sin()
             });
             let end_time = LocalTime::MIN_START + quayvox_audio::FRAME_DURATION * frame_index;
             let mut frame = microphone.read_frame(end_time, &mut &samples[..]).unwrap();
             microphone.detect_voice(&mut frame);
-            microphone.encode_frame(&mut frame);
-            level = frame.samples[30] - frame.samples[90];
+            microphone.encode_frame(&mut frame, false);
+            let iter_samples = || frame.samples.into_iter();
+            level = iter_samples().fold(-1.0, f32::max) - iter_samples().fold(1.0, f32::min);
         }
         level
     }

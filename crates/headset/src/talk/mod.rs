@@ -45,6 +45,7 @@ pub(crate) struct TalkContext<'a> {
     pub input_at: LocalTime,
     pub routes: Option<&'a View>,
     pub is_signed_out: bool,
+    pub is_playing_speech: bool,
     pub reports_frames: bool,
     pub alarms: &'a Alarms,
     pub emergencies: &'a Emergencies,

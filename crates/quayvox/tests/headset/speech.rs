@@ -152,3 +152,30 @@ fn a_priority_talker_is_mixed_beyond_the_limit_of_16_talkers() {
     wait_for_talker_counts([15, 1]);
     listener.wait_for_tone(700, 1.0);
 }
+
+#[test]
+fn an_idle_open_microphone_is_lowered_during_speech_and_push_to_talk_is_not() {
+    let (cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
+    run_ctl(&cluster, "channel add yard");
+    run_ctl(&cluster, "join anna yard --listen-only");
+    let [noise_path, speech_path] = ["noise.wav", "speech.wav"].map(|name| cluster.get_path(name));
+    write_wav(&noise_path, 16_000, generate_noise(0.02).take(1_600_000));
+    write_wav(&speech_path, 16_000, read_wav(SPEECH_PATH).into_iter().cycle().take(1_600_000));
+    // Ben hears Anna's noise, and not the speech that she hears.
+    let listener = HeadsetProcess::start(&ben, "none", "--no-cues");
+    let mut idle_headset = HeadsetProcess::start(&anna, noise_path, "--talk open");
+    let wait_for_level = |expected_dbfs: std::ops::Range<f32>| {
+        wait_until(&format!("the level is in {expected_dbfs:?} dBFS"), || {
+            let samples = listener.record_audio(500);
+            let energy: f32 = samples.iter().map(|sample| sample * sample).sum();
+            expected_dbfs.contains(&(10.0 * (energy / samples.len() as f32).log10()))
+        });
+    };
+    wait_for_level(-46.0..-37.0);
+    let _talker =
+        HeadsetProcess::start(&cluster.add_member("carl", "yard"), speech_path, "--talk open");
+    wait_for_level(-64.0..-55.0);
+    idle_headset.send_command("mode ptt");
+    idle_headset.send_command("press");
+    wait_for_level(-46.0..-37.0);
+}

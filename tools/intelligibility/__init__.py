@@ -1,0 +1,1 @@
+"""The sounds and the speech recognizer of `measure_intelligibility.py`."""

@@ -1,15 +1,14 @@
 """One cluster and one browser for each worker. Each test has its own users, channels and pages."""
 
 import itertools
-import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
-from pathlib import Path
 from urllib.error import HTTPError
 
 import pytest
 from console_browser import launch_browser
 from console_page import TIME_ZONE, Console, Crew
+from core_count import count_cores
 from faults import enter_network_namespace
 from local_cluster import TIMEOUT_S, Cluster, Headset, run_cluster, wait_until
 from playwright.sync_api import Browser, Error, expect
@@ -18,6 +17,8 @@ CREW_NUMBERS = itertools.count(1000)
 CORES_PER_WORKER = 2
 # Further workers save less time than their clusters and browsers need to start.
 MAX_WORKER_COUNT = 8
+# It takes 95 s, so it starts first.
+SLOWEST_TEST = "test_voice_returns_promptly_after_repeated_outages"
 
 
 def pytest_configure() -> None:
@@ -25,12 +26,11 @@ def pytest_configure() -> None:
 
 
 def pytest_xdist_auto_num_workers() -> int:
-    core_count = len(os.sched_getaffinity(0))
-    # A container's CPU quota does not reduce the affinity. With no quota, it is "max".
-    with suppress(OSError, ValueError):
-        quota_us, period_us = map(int, Path("/sys/fs/cgroup/cpu.max").read_text().split())
-        core_count = min(core_count, quota_us // period_us)
-    return max(1, min(core_count // CORES_PER_WORKER, MAX_WORKER_COUNT))
+    return max(1, min(count_cores() // CORES_PER_WORKER, MAX_WORKER_COUNT))
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    items.sort(key=lambda item: item.name != SLOWEST_TEST)
 
 
 def is_cluster_healthy(cluster: Cluster) -> bool:
@@ -41,6 +41,21 @@ def is_cluster_healthy(cluster: Cluster) -> bool:
             node["health"] == "healthy" for node in status["nodes"]
         )
     return False
+
+
+def end_headset_outages(cluster: Cluster, suffix: str) -> None:
+    """A site's outage is listed until a headset returns, and would displace later problems."""
+
+    def list_sites() -> set[str]:
+        problems = cluster.call_api("/v1/status")["problems"]
+        return {item["subject"] for item in problems if item["kind"] == "headsets_unreachable"}
+
+    for site in list_sites():
+        name = f"Probe {site} {suffix}"
+        cluster.apply_operations({"op": "add_user", "name": name, "site": site})
+        with cluster.run_headset(name):
+            wait_until(lambda site=site: site not in list_sites())
+        cluster.apply_operations({"op": "remove_user", "user": name})
 
 
 @pytest.fixture(scope="session")
@@ -83,6 +98,7 @@ def crew(cluster: Cluster) -> Iterator[Crew]:
     for schedule in cluster.run_ctl("schedule", "list"):
         action = "dismiss" if schedule["state"] in ["applied", "failed"] else "cancel"
         cluster.call_api(f"/v1/schedules/{action}", {"id": schedule["id"]})
+    end_headset_outages(cluster, suffix)
 
 
 @pytest.fixture

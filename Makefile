@@ -3,17 +3,15 @@ TEST_PACKAGES := libnss3-tools nftables prometheus \
 	chromium faketime iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
 	openssl python3-dev python3-venv shellcheck tmux dbus-daemon pipewire-pulse wireplumber
 QUAYVOX := target/release/quayvox
-# It runs alone, because its echo path is a thread, whose delay changes on busy CPUs.
-ECHO_TEST := the_far_end_gets_40_db_less_of_its_own_speech_back
 PYTHON := .venv/bin/python
-ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios faults wifi audio console browser recording sweeps years)
+ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios limits faults wifi audio console browser recording sweeps years)
 
-.PHONY: $(ACCEPTANCE_TARGETS) build voice-module c-library aarch64 demo test lint acceptance bench package build-packages test-packages
+.PHONY: $(ACCEPTANCE_TARGETS) build voice-module c-library aarch64 demo test check lint acceptance bench package build-packages test-packages
 .NOTPARALLEL:
 
 # These embed browser voice. `demo` needs no WebAssembly toolchain, and uses one that is installed.
 HAS_VOICE_MODULE := $(wildcard target/wasm/module)
-VOICE_TARGETS := build test $(ACCEPTANCE_TARGETS) $(if $(HAS_VOICE_MODULE),demo)
+VOICE_TARGETS := build $(ACCEPTANCE_TARGETS) $(if $(HAS_VOICE_MODULE),demo)
 $(VOICE_TARGETS): export QUAYVOX_VOICE_MODULE := $(CURDIR)/target/wasm/module
 
 build: voice-module
@@ -34,24 +32,9 @@ demo: build-packages $(if $(HAS_VOICE_MODULE),voice-module)
 	$(QUAYVOX) loadtest scenarios/demo.toml --report output/demo/report.json \
 		--html output/demo/report.html --wav-dir output/demo
 
-test: voice-module lint
-	cargo test --locked --workspace --no-fail-fast -- --skip $(ECHO_TEST)
-	cargo test --locked --workspace --test headset $(ECHO_TEST)
-	$(PYTHON) -m pytest --quiet crates/console/tests
-	$(PYTHON) -m pytest --quiet testing/processes
-
-lint: test-packages .venv/test.installed crates/console/node_modules
-	cargo fmt --all --check
-	rustfmt --edition 2024 --check fuzz/fuzz_targets/*.rs
-	cargo clippy --locked --workspace --all-targets -- --deny warnings
-	$(PYTHON) -m ruff format --check
-	$(PYTHON) -m ruff check
-	$(PYTHON) -m mypy
-	$(PYTHON) -m doctest tools/licences.py
-	$(PYTHON) tools/licences.py
-	$(PYTHON) tools/seed_bugs.py --check
-	npm --prefix crates/console run --silent lint
-	shellcheck .ci/run tools/*.sh packaging/*.sh packaging/debian/p*
+# `check` has the lint and the quick tests. `make test STAGES=browser-tests` runs one stage of .ci/stages.mk.
+test check lint: test-packages
+	@.ci/run-stages $(or $(STAGES),$@)
 
 # Hours of full-size runs, for 16 idle cores or more. `make -k acceptance` continues after a miss.
 acceptance: $(ACCEPTANCE_TARGETS)
@@ -62,6 +45,10 @@ acceptance-scenarios:
 	$(PYTHON) tools/acceptance.py peak --stray-datagrams-per-s 20000 --output-directory output/stray
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/operate_under_load.py
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_growth.py
+
+acceptance-limits:
+	$(PYTHON) tools/acceptance.py limits --executor simulate --jobs 3
+	$(PYTHON) tools/acceptance.py limits
 
 acceptance-faults:
 	$(QUAYVOX) simulate --random 100000

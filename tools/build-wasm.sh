@@ -32,19 +32,25 @@ compile_module() (
     export CC_wasm32_unknown_unknown=clang AR_wasm32_unknown_unknown=llvm-ar
     export CFLAGS_wasm32_unknown_unknown="-isystem /usr/include/wasm32-wasi -D__wasi__ -DOVERRIDE_celt_fatal -msimd128"
     export RUSTFLAGS="-C target-feature=+simd128 -C link-arg=/usr/lib/wasm32-wasi/libc.a"
-    cargo rustc --locked --release --package quayvox-browser --crate-type cdylib \
+    cargo rustc --quiet --locked --release --package quayvox-browser --crate-type cdylib \
         --config 'profile.release.opt-level="s"' --config 'profile.release.lto="off"' \
         --config profile.release.package.opusic-sys.opt-level=2 \
         --config profile.release.package.quayvox-audio.opt-level=3 \
         --target "$target" --target-dir "$wasm_directory/build"
 )
 
+compile_generator() (
+    # The generator is part of the console crate, whose build would look for the module.
+    unset QUAYVOX_VOICE_MODULE
+    cargo build --quiet --locked --package quayvox-console --features bindings-generator --example generate_bindings \
+        --config profile.dev.opt-level=0 --config profile.dev.debug=false --target-dir "$wasm_directory/generator"
+)
+
 tools/install-packages.sh clang llvm wasi-libc
+compile_generator &
 compile_module
-# The generator is part of the console crate, whose build would look for the module.
-unset QUAYVOX_VOICE_MODULE
-cargo run --locked --package quayvox-console --features bindings-generator --example generate_bindings \
-    --config profile.dev.opt-level=0 --config profile.dev.debug=false --target-dir "$wasm_directory/generator" \
-    -- "$wasm_directory/build/$target/release/quayvox_browser.wasm" "$wasm_directory/generated"
+wait $!
+"$wasm_directory/generator/debug/examples/generate_bindings" \
+    "$wasm_directory/build/$target/release/quayvox_browser.wasm" "$wasm_directory/generated"
 # An unchanged file keeps its modification time, so the binary is not linked again.
 install -D --compare --mode 644 --target-directory "$wasm_directory/module" "$wasm_directory"/generated/engine*

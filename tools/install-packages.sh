@@ -13,6 +13,9 @@ for package in "$@"; do
 done
 ((${#missing_packages[@]})) || exit 0
 
+# Concurrent stages call this script, and `apt-get update` does not wait for its lock.
+exec 9<"$0"
+flock 9
 echo "Installing ${missing_packages[*]}" >&2
 apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
 ((EUID == 0)) || apt=(sudo "${apt[@]}")

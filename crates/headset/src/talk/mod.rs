@@ -46,6 +46,7 @@ pub(crate) struct TalkContext<'a> {
     pub routes: Option<&'a View>,
     pub is_signed_out: bool,
     pub is_playing_speech: bool,
+    pub is_microphone_lost: bool,
     pub reports_frames: bool,
     pub alarms: &'a Alarms,
     pub emergencies: &'a Emergencies,

@@ -448,7 +448,8 @@ impl Transmitter {
         {
             context.outputs.play_cue(Cue::StuckButton);
         }
-        let is_open = self.mode == TalkMode::OpenMicrophone;
+        // A lost microphone sends no silence, but its first speech does not wait for the fault's end.
+        let is_open = self.mode == TalkMode::OpenMicrophone && !context.is_microphone_lost;
         let result = match (self.sender.get_trigger(), self.sender.get_route()) {
             (Some(Trigger::HandsFree), Some(route)) => Ok(route),
             (Some(_), _) => return false,

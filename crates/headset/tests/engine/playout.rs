@@ -355,3 +355,23 @@ fn two_headsets_of_one_user_whose_ids_share_their_low_8_bits_are_both_heard() {
     let played_count = testbed.clients[LISTENER].iter_played().count();
     assert!(played_count >= 98, "{played_count} of 100 frames play");
 }
+
+#[test]
+fn an_open_microphone_that_is_lost_ends_its_burst_until_it_has_speech() {
+    let mut testbed = Testbed::start(2);
+    testbed.set_talk_mode(TALKER, TalkMode::OpenMicrophone);
+    let speech_amplitude = testbed.clients[TALKER].amplitude;
+    for (amplitude, is_microphone_lost, is_talking) in
+        [(0.0, false, true), (0.0, true, false), (speech_amplitude, true, true), (0.0, false, true)]
+    {
+        let faults = quayvox_headset::DeviceFaults { is_microphone_lost, ..Default::default() };
+        testbed.clients[TALKER].amplitude = amplitude;
+        testbed.clients[TALKER].engine.set_device_faults(testbed.now, faults);
+        testbed.advance_millis(500);
+        assert_eq!(
+            testbed.clients[TALKER].engine.is_talking(),
+            is_talking,
+            "{amplitude} {faults:?}"
+        );
+    }
+}

@@ -135,12 +135,30 @@ fn build_user_row(snapshot: &Snapshot, user: &User) -> UserRow {
     UserRow(user.id, name, user.site, flags, channels, listen_only, details)
 }
 
-fn collect_offline_durations(state: &NodeState) -> Vec<(UserId, u64)> {
-    let (snapshot, evidence) = (&state.snapshot, &state.evidence);
-    let channels = snapshot.channels.values().filter(|channel| channel.safety_critical);
+/// Yields the offline members of safety-critical channels.
+fn iter_offline_members(state: &NodeState) -> impl Iterator<Item = UserId> {
+    let channels = state.snapshot.channels.values().filter(|channel| channel.safety_critical);
     let members =
         BTreeSet::from_iter(channels.flat_map(|channel| channel.listeners.iter().copied()));
-    let durations = members.into_iter().filter(|id| !state.soft.is_online(*id)).filter_map(|id| {
+    members.into_iter().filter(|id| !state.soft.is_online(*id))
+}
+
+fn collect_lost_users(state: &NodeState) -> Vec<UserId> {
+    let (snapshot, evidence) = (&state.snapshot, &state.evidence);
+    let is_lost = |id: &UserId| {
+        // A device that is online has been locked, and a browser has no power-off.
+        let user = &snapshot.users[id];
+        let mut headsets =
+            snapshot.iter_headsets(user).filter(|(owner, _)| !state.soft.is_online(*owner));
+        user.kind == UserKind::Person
+            && headsets.any(|(owner, headset)| evidence.may_be_running(owner, headset))
+    };
+    iter_offline_members(state).filter(is_lost).collect()
+}
+
+fn collect_offline_durations(state: &NodeState) -> Vec<(UserId, u64)> {
+    let (snapshot, evidence) = (&state.snapshot, &state.evidence);
+    let durations = iter_offline_members(state).filter_map(|id| {
         let headsets = snapshot.iter_headsets(&snapshot.users[&id]);
         let times = headsets
             .filter_map(|(owner, headset)| Some(evidence.find_last_contact(owner, headset)?.time));
@@ -169,6 +187,7 @@ pub async fn publish_frames(server: Arc<Server>) {
             let old = previous.replace(Contents::from_state(&state))?;
             let mut message = previous.as_ref()?.build_message(&old);
             message.status = (frame_index % FRAMES_PER_STATUS == 0).then(|| state.build_status());
+            message.lost_users = message.status.is_some().then(|| collect_lost_users(&state));
             let unchanged =
                 BoardMessage { version: old.snapshot.revision.version, ..Default::default() };
             (message != unchanged).then(|| encode_line(&message))
@@ -199,6 +218,7 @@ pub fn open_stream(
                     let message = Contents::from_state(state).build_message(&Contents::default());
                     encode_line(&BoardMessage {
                         status: Some(state.build_status()),
+                        lost_users: Some(collect_lost_users(state)),
                         offline_durations: collect_offline_durations(state),
                         ..message
                     })

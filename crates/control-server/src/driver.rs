@@ -112,6 +112,9 @@ impl Driver {
             Input::RequestChecks(requests) => {
                 Renewal::request_checks(now, self.event_loop.get_transport(), &requests)
             }
+            Input::MergeSightings(others) => {
+                self.soft_state.submit_edit(move |soft| soft.sightings.merge_sightings(others))
+            }
             Input::ForceRecovery => {
                 self.control.force_recovery(now, crate::backup::get_min_lineage())
             }
@@ -233,6 +236,7 @@ impl Driver {
             soft.remove_expired(Instant::now(), &snapshot.topology);
             soft.sightings.remove_unknown_users(&snapshot);
             soft.quality.mark_running(Timestamp::now());
+            soft.record_outages(Instant::now(), Timestamp::now(), &snapshot.topology);
         });
         snapshot_cache.record_snapshot(Instant::now(), &replicated.snapshot);
         // A removed node may stay a voter for a while, and restarts only if its credentials list it.

@@ -12,11 +12,12 @@ use quayvox_control::{MAX_REQUEST_SIZE, Outcome, Refusal, RejectionKind, Request
 use quayvox_node::Waker;
 use quayvox_node::renewal::CheckRequest;
 use quayvox_protocol::access::AlertId;
-use quayvox_routing::{NodeId, Revision};
+use quayvox_routing::{NodeId, Revision, UserId};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 
 use crate::audit_archive::{ArchiveProgress, ArchiveStatus, OVERDUE_MESSAGE};
 use crate::http::{HttpError, HttpResult};
+use crate::soft_state::sightings::Sighting;
 use crate::state::NodeState;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -30,6 +31,7 @@ pub enum Input {
     AcknowledgeAlert { id: AlertId, dispatcher_name: String },
     SetArchiveStatus(ArchiveStatus),
     RequestChecks(BTreeMap<NodeId, CheckRequest>),
+    MergeSightings(Vec<(UserId, Sighting)>),
     ForceRecovery,
     BeginShutdown,
 }

@@ -31,6 +31,7 @@ mod routes;
 mod scheduled_work;
 mod scheduler;
 mod secrets;
+mod sighting_exchange;
 mod snapshot_cache;
 mod soft_state;
 mod state;
@@ -80,7 +81,7 @@ struct Server {
     board: board::Board,
     check_requests: check_requests::CheckRequests,
     previews: previews::PreviewSnapshots,
-    name_changes: analysis::name_history::NameChangeCache,
+    audit_cache: analysis::audit_reader::AuditCache,
     sign_in_limiter: SignInLimiter,
     recorders: recordings::RecorderClient,
 }
@@ -158,7 +159,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         board: board::Board::default(),
         previews: previews::PreviewSnapshots::default(),
         check_requests: Default::default(),
-        name_changes: Default::default(),
+        audit_cache: Default::default(),
         sign_in_limiter: SignInLimiter::default(),
         recorders,
     });
@@ -172,6 +173,8 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     runtime.spawn_blocking(|| audit_archive::archive_old_records(archived_server));
     let credentials_path = config.credentials.clone();
     runtime.spawn(route_archive_backfill::backfill_periodically(server.clone(), credentials_path));
+    runtime
+        .spawn(sighting_exchange::fetch_periodically(server.clone(), config.credentials.clone()));
     let api_task = runtime.spawn(serve_api(server, listener, tls, shutdown_flag));
     driver.run_until(|| api_task.is_finished())?;
     let result = runtime.block_on(api_task)?;

@@ -1,4 +1,4 @@
-//! Keeps the quality history in `data_dir/quality`, as one gzipped JSON file per hour. The data is
+//! Keeps the quality history in `data_dir/quality`, as gzipped JSON files of one hour each. The data is
 //! expendable, so nothing is synced, and a file whose gzip checksum fails is skipped.
 
 use std::fs::{self, File};
@@ -11,6 +11,8 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use jiff::Timestamp;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::Server;
 use crate::soft_state::{HISTORY_DURATION_S, QualityHistory};
@@ -18,6 +20,7 @@ use crate::soft_state::{HISTORY_DURATION_S, QualityHistory};
 const FILE_DURATION_S: i64 = 3600;
 /// Holds the format's version. The name before it is the hour's start in Unix seconds.
 const FILE_SUFFIX: &str = ".v1.json.gz";
+const OUTAGE_FILE_SUFFIX: &str = ".outages.v1.json.gz";
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct QualityStore {
@@ -30,25 +33,40 @@ impl QualityStore {
     }
 
     /// Returns each file's start time and path.
-    fn iter_files(&self) -> impl Iterator<Item = (i64, PathBuf)> {
-        fs::read_dir(&self.directory).into_iter().flatten().flatten().filter_map(|entry| {
-            let start = entry.file_name().to_str()?.strip_suffix(FILE_SUFFIX)?.parse().ok()?;
+    fn iter_files(&self, suffix: &str) -> impl Iterator<Item = (i64, PathBuf)> {
+        fs::read_dir(&self.directory).into_iter().flatten().flatten().filter_map(move |entry| {
+            let start = entry.file_name().to_str()?.strip_suffix(suffix)?.parse().ok()?;
             Some((start, entry.path()))
         })
     }
 
-    pub fn load_history(&self) -> QualityHistory {
-        let mut history = QualityHistory::default();
-        for (_, path) in self.iter_files() {
-            let read_buckets = || {
+    fn read_files<T: DeserializeOwned>(&self, suffix: &str) -> impl Iterator<Item = T> {
+        self.iter_files(suffix).filter_map(|(_, path)| {
+            let read_file = || {
                 let text = io::read_to_string(GzDecoder::new(File::open(&path)?))?;
                 io::Result::Ok(serde_json::from_str(&text)?)
             };
-            match read_buckets() {
-                Ok(buckets) => history.import_buckets(buckets),
-                Err(error) => tracing::warn!(%error, ?path, "skipped a quality history file"),
-            }
-        }
+            let result = read_file();
+            result
+                .inspect_err(
+                    |error| tracing::warn!(%error, ?path, "skipped a quality history file"),
+                )
+                .ok()
+        })
+    }
+
+    fn write_file(&self, name: String, contents: &impl Serialize) -> io::Result<()> {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+        encoder.write_all(&serde_json::to_vec(contents)?)?;
+        let temporary_path = self.directory.join("partial");
+        fs::write(&temporary_path, encoder.finish()?)?;
+        fs::rename(temporary_path, self.directory.join(name))
+    }
+
+    pub fn load_history(&self) -> QualityHistory {
+        let mut history = QualityHistory::default();
+        self.read_files(FILE_SUFFIX).for_each(|buckets| history.import_buckets(buckets));
+        self.read_files(OUTAGE_FILE_SUFFIX).for_each(|outages| history.import_outages(outages));
         history
     }
 
@@ -62,15 +80,19 @@ impl QualityStore {
         fs::create_dir_all(&self.directory)?;
         let get_start = |time: Timestamp| time.as_second() / FILE_DURATION_S * FILE_DURATION_S;
         for start in std::collections::BTreeSet::from([previous_save, now].map(get_start)) {
-            let buckets = history.export_buckets(start..start + FILE_DURATION_S);
-            let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
-            encoder.write_all(&serde_json::to_vec(&buckets)?)?;
-            let temporary_path = self.directory.join("partial");
-            fs::write(&temporary_path, encoder.finish()?)?;
-            fs::rename(temporary_path, self.directory.join(format!("{start}{FILE_SUFFIX}")))?;
+            let starts = start..start + FILE_DURATION_S;
+            self.write_file(
+                format!("{start}{FILE_SUFFIX}"),
+                &history.export_buckets(starts.clone()),
+            )?;
+            let outages = history.export_outages(starts);
+            if !outages.is_empty() {
+                self.write_file(format!("{start}{OUTAGE_FILE_SUFFIX}"), &outages)?;
+            }
         }
         let oldest_start = get_start(now) - HISTORY_DURATION_S;
-        let mut expired = self.iter_files().filter(|(start, _)| *start < oldest_start);
+        let files = self.iter_files(FILE_SUFFIX).chain(self.iter_files(OUTAGE_FILE_SUFFIX));
+        let mut expired = files.filter(|(start, _)| *start < oldest_start);
         expired.try_for_each(|(_, path)| fs::remove_file(path))
     }
 }
@@ -105,6 +127,24 @@ mod tests {
         concealed_frame_count: u32,
     ) -> ListenerStatistics {
         ListenerStatistics { played_frame_count, concealed_frame_count, ..Default::default() }
+    }
+
+    #[test]
+    fn an_outage_survives_a_restart_as_one_period() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, site) = (QualityStore::new(directory.path()), SiteId(1));
+        let get_time = |second: i64| Timestamp::from_second(360_000 + second).unwrap();
+        let mut history = QualityHistory::default();
+        (-20..25).chain(40..42).for_each(|second| history.record_outage(get_time(second), site));
+        store.save_history(&history, get_time(-1), get_time(50)).unwrap();
+
+        let list_periods = |site, window_s| {
+            let outages = store.load_history().collect_outages(site, get_time(60), window_s);
+            Vec::from_iter(outages.iter().map(|outage| [outage.from, outage.until]))
+        };
+        assert_eq!(list_periods(site, 600), [[-20, 25], [40, 42]].map(|ends| ends.map(get_time)));
+        assert_eq!(list_periods(site, 19), [[41, 42].map(get_time)]);
+        assert!(list_periods(SiteId(2), 600).is_empty());
     }
 
     #[test]

@@ -16,6 +16,7 @@ use quayvox_routing::{Change, Role};
 
 use self::earlier_runs::{Assignments, find_prerequisites};
 use crate::Server;
+use crate::analysis::audit_format::RUN_KEY_PREFIX;
 use crate::analysis::safety::SafetyRisks;
 use crate::scheduled_work::{RunReport, ScheduledWork, encode_json, get_roster_scope};
 use crate::state::NodeState;
@@ -48,10 +49,8 @@ pub async fn run_due_schedules(server: Arc<Server>) {
         let build_failure =
             |error| ScheduledRun { id: id.clone(), error: Some(error), ..Default::default() };
         let submit_run = |run| {
-            server.control.submit_request(Request::new(
-                quayvox_api::generate_key(),
-                Command::RunScheduled(run),
-            ))
+            let key = format!("{RUN_KEY_PREFIX}{id}/{}", quayvox_api::generate_key());
+            server.control.submit_request(Request::new(key, Command::RunScheduled(run)))
         };
         let run = tokio::task::block_in_place(|| prepare_run(&state, schedule));
         let result =

@@ -54,7 +54,7 @@ pub struct Principal {
     /// It may play and export the recordings of its sites.
     #[serde(default)]
     pub can_play_recordings: bool,
-    /// For an account: pass it as `base_version` when updating or removing it.
+    /// Pass it as `base_version` when updating or removing an account, or setting a recording right.
     #[serde(default)]
     pub version: u64,
     #[serde(flatten)]

@@ -88,6 +88,10 @@ pub struct BoardMessage {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<u64>>)]
     pub offline_durations: Vec<(UserId, u64)>,
+    /// Sent with `status`: the offline members of safety-critical channels whose headset fell silent
+    /// without an orderly power-off.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_users: Option<Vec<UserId>>,
     /// All browser users' last known talk channels: `[user, channel]`, where channel 0 is none.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<Vec<u32>>>)]

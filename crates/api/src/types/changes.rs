@@ -168,6 +168,9 @@ pub struct AuditRecord {
     pub key: String,
     /// The account or token that requested the change.
     pub actor: String,
+    /// The id of the scheduled change whose run this is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<String>,
     #[schema(value_type = String, format = DateTime)]
     pub time: Timestamp,
     /// The true time was lost with the control nodes' disks; it is after `time`.

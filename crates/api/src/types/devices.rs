@@ -18,7 +18,7 @@ pub struct DeviceDetails {
     pub online: bool,
     /// After a sign-out or another badge, it no longer acts as `holder`, who is still signed in.
     pub locked: bool,
-    /// This and the next three fields are from the device's last report to this control node.
+    /// This and the next three fields are from the device's last report.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub last_seen: Option<Timestamp>,
     pub last_site: Option<String>,

@@ -128,6 +128,10 @@ pub struct Explanation {
     pub channels: Vec<String>,
     /// Sentences, the conclusion first.
     pub reasons: Vec<String>,
-    /// The last changes to either user, newest first.
+    /// Newest first: the last five changes to either user and, of the last 100, the latest for each
+    /// membership, mute, sign-in and patch that decides the route.
     pub changes: Vec<super::AuditRecord>,
+    /// The audit log has further changes to either user.
+    #[serde(default)]
+    pub has_omitted_changes: bool,
 }

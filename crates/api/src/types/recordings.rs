@@ -8,7 +8,11 @@ use utoipa::{IntoParams, ToSchema};
 #[into_params(parameter_in = Query)]
 pub struct TimelineQuery {
     /// Its name then, or now.
+    #[serde(default)]
     pub channel: String,
+    /// Replaces `channel`: a timeline's `channel_id`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub channel_id: Option<String>,
     #[param(value_type = String, format = DateTime)]
     pub from: Timestamp,
     /// At most 2 hours after `from`. A future time means now.
@@ -28,6 +32,9 @@ pub struct TimelineQuery {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Timeline {
     pub channel: String,
+    /// Selects the same speech in any part of the interval, whichever channel has the name.
+    #[serde(default)]
+    pub channel_id: String,
     #[schema(value_type = String, format = DateTime)]
     pub from: Timestamp,
     #[schema(value_type = String, format = DateTime)]
@@ -106,4 +113,7 @@ pub struct RecordingRightRequest {
     /// An account's name, or `token:NAME`.
     pub name: String,
     pub granted: bool,
+    /// A conflict unless this is the account's or token's `version`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_version: Option<u64>,
 }

@@ -297,6 +297,10 @@ pub struct SiteQuality {
     /// Oldest first.
     #[serde(default)]
     pub late_periods: Vec<LatePeriod>,
+    /// When this node reached no relay of the site, and no other relay heard a headset there. Nobody
+    /// reports the speech that is lost then, so `samples` omit it. Oldest first.
+    #[serde(default)]
+    pub outages: Vec<QualityGap>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -7,11 +7,11 @@ use std::ops::RangeInclusive;
 use quayvox_api::types;
 use quayvox_control::AuditRecord;
 use quayvox_routing::{
-    Change, EntityKind, NameUse, Operation, Revision, TextSearch, describe_operation, fold_name,
-    fold_reference, qualify_name,
+    Change, EntityKind, NameUse, Operation, Revision, TextSearch, fold_name, fold_reference,
+    qualify_name,
 };
 
-use super::audit_format::describe_record;
+use super::audit_reader::AuditReader;
 use super::name_history::EntityHistory;
 use crate::state::NodeState;
 
@@ -51,18 +51,21 @@ impl AuditFilter {
     }
 
     /// Returns `record` with the selected operations, if it has any. A channel's removal concerns
-    /// each of its members.
+    /// each of its members, and an operation on a pooled device the holder who loses it.
     pub fn describe_matches(
         &self,
-        state: &NodeState,
+        reader: &AuditReader,
         record: &AuditRecord,
         max_operation_count: usize,
     ) -> Option<types::AuditRecord> {
-        let former_channels = LazyCell::new(|| self.collect_former_channels(state, record));
-        let described = describe_record(record, max_operation_count, |operation| {
-            let search = self.search.as_ref();
-            let mut is_match =
-                search.is_some_and(|search| search.matches_text(&describe_operation(operation)));
+        let former_channels = LazyCell::new(|| self.collect_former_channels(reader.state, record));
+        let has_text =
+            |text: &str| self.search.as_ref().is_some_and(|search| search.matches_text(text));
+        let described = reader.describe_record(record, max_operation_count, |operation| {
+            let holder = reader.find_former_holder(record, operation);
+            let mut is_match = holder
+                .is_some_and(|name| self.has_alias(EntityKind::User, name, record))
+                || self.search.is_some() && has_text(&reader.describe_operation(record, operation));
             operation.visit_names(|kind, name_use, name| {
                 let number = operation
                     .get_assigned_number()

@@ -4,16 +4,37 @@ use data_encoding::HEXLOWER;
 use jiff::tz::TimeZone;
 use quayvox_api::types::{AuditGap, AuditRecord};
 use quayvox_control as control;
-use quayvox_routing::{Revision, Version, describe_operation, summarize_operations};
+use quayvox_routing::{Operation, Revision, Version, describe_operation, summarize_operations};
 
 use super::to_timestamp;
+
+/// Starts the key of a schedule's run. The schedule's id and a `/` follow. No caller may use it.
+pub const RUN_KEY_PREFIX: &str = "scheduled-run/";
+/// As many as `summarize_operations` describes.
+const SUMMARY_OPERATION_COUNT: usize = 3;
+
+fn describe_schedule(id: Option<&str>) -> String {
+    id.map(|id| format!(" (scheduled change {id})")).unwrap_or_default()
+}
 
 /// Keeps the operations that `is_match` accepts, and returns `None` if it rejects all.
 pub fn describe_record(
     record: &control::AuditRecord,
     max_operation_count: usize,
-    is_match: impl FnMut(&quayvox_routing::Operation) -> bool,
+    is_match: impl FnMut(&Operation) -> bool,
 ) -> Option<AuditRecord> {
+    describe_annotated_record(record, max_operation_count, is_match, |_| None)
+}
+
+/// Like [`describe_record`], and appends the result of `annotate_operation` to an operation's text.
+pub(super) fn describe_annotated_record(
+    record: &control::AuditRecord,
+    max_operation_count: usize,
+    is_match: impl FnMut(&Operation) -> bool,
+    annotate_operation: impl Fn(&Operation) -> Option<String>,
+) -> Option<AuditRecord> {
+    let run = record.key.strip_prefix(RUN_KEY_PREFIX).and_then(|key| key.split_once('/'));
+    let schedule = run.map(|(id, _)| id);
     let mut operations = record.delta.decode_change().ok()?.operations;
     let operation_count = operations.len();
     operations.retain(is_match);
@@ -27,12 +48,24 @@ pub fn describe_record(
         time: to_timestamp(record.get_commit_time_ms()),
         time_unknown: record.is_recovered(),
         summary: match operation_count {
+            0 if schedule.is_some() => "apply nothing".into(),
             0 => "end a credential or a schedule; see the administration log".into(),
-            _ => summarize_operations(&operations),
-        },
+            _ => {
+                let first = operations.iter().take(SUMMARY_OPERATION_COUNT);
+                summarize_operations(&operations)
+                    + &String::from_iter(first.filter_map(&annotate_operation))
+            }
+        } + &describe_schedule(schedule),
+        schedule: schedule.map(String::from),
         undoable: record.inverse.is_some(),
         operation_count,
-        descriptions: operations.iter().take(max_operation_count).map(describe_operation).collect(),
+        descriptions: operations
+            .iter()
+            .take(max_operation_count)
+            .map(|operation| {
+                describe_operation(operation) + &annotate_operation(operation).unwrap_or_default()
+            })
+            .collect(),
         operations: operations.iter().take(max_operation_count).cloned().collect(),
     })
 }
@@ -69,8 +102,13 @@ pub fn write_csv(
         csv::WriterBuilder::new().delimiter(delimiter).from_writer(Vec::from("\u{feff}"));
     let header = ["time", "lineage", "version", "actor", "operation"];
     writer.write_record(header.into_iter().chain(zone.as_ref().map(|_| "utc_offset")))?;
-    for AuditRecord { time, time_unknown, lineage, version, mut actor, descriptions, .. } in records
-    {
+    for record in records {
+        let AuditRecord {
+            time, time_unknown, lineage, version, mut actor, mut descriptions, ..
+        } = record;
+        let suffix = describe_schedule(record.schedule.as_deref());
+        descriptions.iter_mut().for_each(|description| *description += &suffix);
+        descriptions.extend((record.operation_count == 0).then_some(record.summary));
         // An operation's text starts with a verb, but a name could start a formula.
         actor = escape_formula(&actor);
         let format_local_time =

@@ -2,14 +2,18 @@
 
 pub mod audit_filter;
 pub mod audit_format;
+pub mod audit_reader;
 pub mod effect;
+pub mod explained_changes;
 pub mod explanation;
 mod held_back;
+pub mod holders;
 mod name_binding;
 pub mod name_history;
 pub mod name_ids;
 pub mod name_translator;
 pub mod safety;
+mod segment_cache;
 pub mod undo;
 
 pub fn to_timestamp(unix_ms: i64) -> jiff::Timestamp {

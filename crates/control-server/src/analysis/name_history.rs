@@ -2,12 +2,14 @@
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use quayvox_control::{AuditRecord, State};
 use quayvox_routing::{
     EntityKind, NameResolver, Revision, Snapshot, fold_name, fold_reference, qualify_name,
 };
+
+use super::segment_cache::SegmentCache;
 
 const ALL_REVISIONS: RangeInclusive<Revision> =
     Revision::new(0, 0)..=Revision::new(u32::MAX, u64::MAX);
@@ -89,25 +91,13 @@ impl EntityHistory {
     }
 }
 
-/// The name changes in each audit segment, by its digest, so that each is decoded once.
 #[derive(Default)]
-pub struct NameChangeCache(Mutex<HashMap<u64, Vec<NameChange>>>);
+pub struct NameChangeCache(SegmentCache<NameChange>);
 
 impl NameChangeCache {
     /// Returns the history of each entity that the audit log adds, renames or removes.
     pub fn collect_histories(&self, state: &State) -> Vec<EntityHistory> {
-        let audit = &state.audit;
-        let mut cache = self.0.lock().expect("no panic while locked");
-        let mut previous = std::mem::take(&mut *cache);
-        for segment in audit.get_segments() {
-            let decode_segment = || collect_name_changes(segment.decode_records());
-            cache.insert(
-                segment.digest,
-                previous.remove(&segment.digest).unwrap_or_else(decode_segment),
-            );
-        }
-        let recent = collect_name_changes(audit.iter_selected(|_| false));
-        let sealed = audit.get_segments().iter().flat_map(|segment| &cache[&segment.digest]);
+        let chunks = self.0.collect_chunks(state, collect_name_changes);
         let mut histories = Vec::<EntityHistory>::new();
         // The indexes of the existing entities that have each name, qualified or plain.
         let mut existing = HashMap::<(EntityKind, String), Vec<usize>>::new();
@@ -115,7 +105,7 @@ impl NameChangeCache {
             [&alias.name, &alias.plain_name].map(|name| (kind, fold_reference(name)))
         };
         let mut restores = state.iter_restores().map(|(revision, _)| revision).peekable();
-        for change in sealed.chain(&recent).map(Some).chain([None]) {
+        for change in chunks.iter().flat_map(|chunk| &chunk[..]).map(Some).chain([None]) {
             while let Some(revision) =
                 restores.next_if(|restore| change.is_none_or(|change| *restore < change.revision))
             {
@@ -163,22 +153,18 @@ impl NameChangeCache {
     }
 }
 
-fn collect_name_changes(records: impl IntoIterator<Item = Arc<AuditRecord>>) -> Vec<NameChange> {
-    let mut changes = Vec::new();
-    for record in records {
-        let operations = record.delta.decode_change().unwrap_or_default().operations;
-        changes.extend(operations.iter().filter_map(|operation| {
-            let new_number = operation.get_assigned_number().map(Arc::from);
-            let (kind, old_name, new_name) = operation.get_name_change().or_else(|| {
-                new_number.as_ref().map(|_| (EntityKind::User, operation.get_user_name(), None))
-            })?;
-            let [old_name, new_name] = [old_name, new_name].map(|name| name.map(Arc::from));
-            let (revision, is_removal) =
-                (record.get_revision(), new_name.is_none() && new_number.is_none());
-            Some(NameChange { revision, kind, old_name, new_name, new_number, is_removal })
-        }));
-    }
-    changes
+fn collect_name_changes(record: &AuditRecord) -> Vec<NameChange> {
+    let operations = record.delta.decode_change().unwrap_or_default().operations;
+    Vec::from_iter(operations.iter().filter_map(|operation| {
+        let new_number = operation.get_assigned_number().map(Arc::from);
+        let (kind, old_name, new_name) = operation.get_name_change().or_else(|| {
+            new_number.as_ref().map(|_| (EntityKind::User, operation.get_user_name(), None))
+        })?;
+        let [old_name, new_name] = [old_name, new_name].map(|name| name.map(Arc::from));
+        let (revision, is_removal) =
+            (record.get_revision(), new_name.is_none() && new_number.is_none());
+        Some(NameChange { revision, kind, old_name, new_name, new_number, is_removal })
+    }))
 }
 
 /// Returns the history of the user who has `name` in `snapshot`, or else of the last who had it.

@@ -17,6 +17,7 @@ use super::extract::Authenticated;
 use super::session::{VerifySessionError, verify_session_token};
 use super::{HttpError, HttpResult, Peer};
 use crate::Server;
+use crate::analysis::audit_format::RUN_KEY_PREFIX;
 use crate::secrets::{ClusterSecret, RequestSecret};
 use crate::state::NodeState;
 
@@ -180,6 +181,11 @@ impl Caller {
 
     /// Submits `request` with this caller's identity and site limit.
     pub async fn submit_request(&self, request: Request) -> HttpResult<Revision> {
+        if request.key.starts_with(RUN_KEY_PREFIX) {
+            let message =
+                format!("key must not start with {RUN_KEY_PREFIX:?}, got {:?}", request.key);
+            return Err(HttpError::invalid(message));
+        }
         let (actor, sites) = (self.actor.clone(), self.permissions.sites.clone());
         let credential = Some(self.credential.clone());
         let session_id = self.session.as_ref().map(|session| session.id.clone());

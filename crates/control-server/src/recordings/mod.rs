@@ -1,8 +1,10 @@
 //! Reads from recorders. Nothing here passes through Raft, or runs on its thread.
 
 pub mod archive;
+pub mod channel_selector;
 mod client;
 mod connections;
+mod cutoffs;
 pub mod explanation;
 pub mod health;
 pub mod narrator;

@@ -12,11 +12,15 @@ use quayvox_evidence::{
 use quayvox_protocol::recording::{Evidence, Source};
 use quayvox_routing::{ChannelId, Lineage, Role, Route, Topology, UserId, Version};
 
+use super::cutoffs::{Cutoff, collect_cutoffs};
 use crate::analysis::to_timestamp;
 use crate::http::{HttpError, HttpResult};
+use crate::state::NodeState;
 
 /// The newest records of two relays are at most this far apart.
 const ARRIVAL_SPREAD_MS: i64 = 2000;
+/// A session that a change ends does so within this time of its request, clock errors included.
+const CUTOFF_TOLERANCE_MS: i64 = 2000;
 
 /// Returns each site's name with the ids of the relays that had enrolled by `until_ms`. Headsets leave a
 /// draining relay, so its site is listed again without it.
@@ -76,12 +80,14 @@ pub struct Narrator {
     pub presence_holes: Vec<Interval>,
     /// The user id and time of each sign-out.
     sign_outs: BTreeSet<(u32, i64)>,
+    /// By user id.
+    cutoffs: BTreeMap<u32, Vec<Cutoff>>,
 }
 
 impl Narrator {
     /// `topologies` has each topology from `interval.start` on, with the interval in which it held.
     pub fn new<'a>(
-        state: &State,
+        state: &NodeState,
         evidence: &Evidence,
         topologies: impl IntoIterator<Item = (&'a Topology, Interval)>,
         interval: &Interval,
@@ -103,11 +109,36 @@ impl Narrator {
         let records = evidence.coverage.iter().flat_map(|coverage| &coverage.presence);
         let sign_outs = records.filter(|record| record.is_signed_out);
         let sign_outs = sign_outs.map(|record| (record.user, record.since_ms)).collect();
-        Self { utc_offset, outages, presence_holes, sign_outs }
+        let first_outage_ms = outages.values().flatten().map(|outage| outage.start).min();
+        let cutoffs = first_outage_ms.map_or_else(BTreeMap::new, |time_ms| {
+            collect_cutoffs(
+                state,
+                &(time_ms - CUTOFF_TOLERANCE_MS..interval.end + CUTOFF_TOLERANCE_MS),
+            )
+        });
+        Self { utc_offset, outages, presence_holes, sign_outs, cutoffs }
     }
 
-    pub fn is_sign_out(&self, user: u32, outage: &Interval) -> bool {
-        self.sign_outs.contains(&(user, outage.start))
+    /// Returns `None` if the link failed. Otherwise returns the actor who ended the session, if that
+    /// is known, and a predicate for its user, such as "was signed out by mette".
+    pub fn describe_cutoff(&self, user: u32, outage: &Interval) -> Option<(Option<&str>, String)> {
+        let is_sign_out = self.sign_outs.contains(&(user, outage.start));
+        // A relay that is cut off applies a sign-out late.
+        let cutoffs = self.cutoffs.get(&user).into_iter().flatten().filter(|cutoff| {
+            let delay_ms = outage.start - cutoff.time_ms;
+            delay_ms >= -CUTOFF_TOLERANCE_MS && (is_sign_out || delay_ms <= CUTOFF_TOLERANCE_MS)
+        });
+        let Some(Cutoff { actor, is_revocation, successor, .. }) =
+            cutoffs.min_by_key(|cutoff| cutoff.time_ms.abs_diff(outage.start))
+        else {
+            return is_sign_out.then(|| (None, "was signed out".into()));
+        };
+        let predicate = match (is_revocation, successor) {
+            (true, _) => format!("was cut off by a revocation by {actor}"),
+            (false, Some(successor)) => format!("was signed out by the sign-in of {successor}"),
+            (false, None) => format!("was signed out by {actor}"),
+        };
+        Some((Some(actor), predicate))
     }
 
     pub fn format_time(&self, time_ms: i64) -> String {
@@ -127,8 +158,10 @@ impl Narrator {
         let mut outages = self.outages.get(&user.0).into_iter().flatten();
         let outage = outages.find(|outage| intersect_intervals(outage, interval).is_some());
         outage.map_or(String::new(), |outage| {
-            let is_sign_out = self.is_sign_out(user.0, outage);
-            let state = if is_sign_out { "its user was signed out" } else { "its link was down" };
+            let state = match self.describe_cutoff(user.0, outage) {
+                Some((_, predicate)) => format!("its user {predicate}"),
+                None => "its link was down".into(),
+            };
             format!("; {state} {}", self.format_interval(outage))
         })
     }

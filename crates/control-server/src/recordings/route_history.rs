@@ -15,6 +15,7 @@ use quayvox_routing::{
 };
 
 use super::Answers;
+use super::channel_selector::{ChannelSelector, select_dated_id};
 use crate::state::NodeState;
 
 /// A relay that is in contact states a revision within this time after its request.
@@ -260,10 +261,25 @@ pub struct RouteHistory {
 }
 
 impl RouteHistory {
-    /// Follows each channel that had `name` in the interval through any renaming or undone removal; if none
-    /// had it, the channel that has it now.
+    #[cfg(test)]
     pub fn from_audit_log(state: &NodeState, name: &str, interval: &Interval) -> Self {
-        let history = Self::follow_name(state, name, &BTreeMap::new(), interval);
+        Self::from_selector(state, &ChannelSelector::Name(name), interval)
+    }
+
+    /// Follows the selected channels through any renaming or undone removal. A name selects each
+    /// channel that had it in the interval; if none had it, the channel that has it now.
+    pub fn from_selector(
+        state: &NodeState,
+        selector: &ChannelSelector,
+        interval: &Interval,
+    ) -> Self {
+        let follow_selector = |origins: &BTreeMap<ChannelId, ChannelId>| match selector {
+            ChannelSelector::Name(name) => Self::follow_name(state, name, origins, interval),
+            ChannelSelector::Ids(_) => {
+                Self::follow_channel(state, selector, None, origins, interval)
+            }
+        };
+        let history = follow_selector(&BTreeMap::new());
         if history.epochs.iter().all(|epoch| epoch.channel.is_some()) {
             return history;
         }
@@ -271,7 +287,7 @@ impl RouteHistory {
         let channel_origins = collect_channel_origins(state, history.epochs[0].snapshot.revision);
         match channel_origins.is_empty() {
             true => history,
-            false => Self::follow_name(state, name, &channel_origins, interval),
+            false => follow_selector(&channel_origins),
         }
     }
 
@@ -285,22 +301,28 @@ impl RouteHistory {
         let find_id = |snapshot: &Snapshot| {
             Some((snapshot.revision.lineage, snapshot.find_channel(&name)?.id))
         };
-        let history =
-            Self::follow_channel(state, &name, find_id(&state.snapshot), channel_origins, interval);
+        let selector = ChannelSelector::Name(&name);
+        let history = Self::follow_channel(
+            state,
+            &selector,
+            find_id(&state.snapshot),
+            channel_origins,
+            interval,
+        );
         let first_id = history.epochs[0].channel.as_ref().map(|channel| channel.id);
         match history.epochs.iter().find_map(|epoch| find_id(&epoch.snapshot)) {
             // It got the name within the interval.
             Some(named) if Some(named.1) != first_id => {
-                Self::follow_channel(state, &name, Some(named), channel_origins, interval)
+                Self::follow_channel(state, &selector, Some(named), channel_origins, interval)
             }
             _ => history,
         }
     }
 
-    /// `followed` is the channel to follow until one has `name`.
+    /// `followed` is the channel to follow until `selector` denotes one.
     fn follow_channel(
         state: &NodeState,
-        name: &str,
+        selector: &ChannelSelector,
         mut followed: Option<(Lineage, ChannelId)>,
         channel_origins: &BTreeMap<ChannelId, ChannelId>,
         interval: &Interval,
@@ -315,14 +337,20 @@ impl RouteHistory {
         let origins = collect_lineage_origins(state);
         let get_origin = |lineage| origins.get(&lineage).copied().unwrap_or(lineage);
         let mut find_channel = |snapshot: &Snapshot| {
+            let named = match selector {
+                ChannelSelector::Name(name) => snapshot.find_channel(name),
+                ChannelSelector::Ids(ids) => {
+                    let (revision, id) = select_dated_id(ids, snapshot.revision);
+                    followed = Some((revision.lineage, id));
+                    None
+                }
+            };
             let lineage = get_origin(snapshot.revision.lineage);
             let id = followed.filter(|(other, _)| get_origin(*other) == lineage).map(|(_, id)| id);
             let origin = id.and_then(|id| channel_origins.get(&id));
             let other_ids = channel_origins.iter().filter(|(_, other)| Some(*other) == origin);
             let mut ids = id.iter().chain(other_ids.map(|(id, _)| id));
-            let channel = snapshot
-                .find_channel(name)
-                .or_else(|| ids.find_map(|id| snapshot.channels.get(id)))?;
+            let channel = named.or_else(|| ids.find_map(|id| snapshot.channels.get(id)))?;
             followed = Some((lineage, channel.id));
             Some(channel.clone())
         };

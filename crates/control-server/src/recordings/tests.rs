@@ -1,15 +1,18 @@
 //! Timelines of intervals in which a relay's routes differ from the audit log's.
 
-use quayvox_api::types::TimelineEventKind;
+use quayvox_api::types::{TimelineEventKind, TimelineQuery};
 use quayvox_control::{ChangeCommand, Command, Request, Restore};
 use quayvox_protocol::recording::*;
-use quayvox_routing::operation::AddNode;
+use quayvox_routing::operation::*;
 use quayvox_routing::{Change, Operation, Revision, Role};
 use serde_json::{Value, json};
 
 use super::Answers;
+use super::channel_selector::{ChannelSelector, format_channel_id};
 use super::route_history::RouteHistory;
 use super::timeline::Incident;
+use crate::analysis::audit_filter::AuditFilter;
+use crate::analysis::audit_reader::{AuditCache, AuditReader};
 use crate::route_archive::add_archived_routes;
 use crate::state::NodeState;
 
@@ -380,4 +383,138 @@ fn emergency_speech_that_is_stored_without_audio_is_a_hole_in_a_recorded_crew() 
         [hole.time, hole.until.unwrap()].map(|time| time.as_millisecond()),
         [11_000, 11_120]
     );
+}
+
+#[test]
+fn a_channel_id_selects_what_its_timeline_showed_after_the_name_has_passed_on() {
+    let mut state = NodeState::default();
+    let rename =
+        |from: &str, to: &str| json!([{"op": "update_channel", "channel": from, "name": to}]);
+    let channels = ["East", "Seven"].map(|name| json!({"op": "add_channel", "name": name}));
+    apply_operations(&mut state, 1000, json!(channels));
+    let [east, seven] = ["East", "Seven"].map(|name| state.snapshot.find_channel(name).unwrap().id);
+    apply_operations(&mut state, 3000, rename("East", "Old"));
+    apply_operations(&mut state, 6000, rename("Seven", "East"));
+    for (shown, played, expected) in [
+        (2000..5000, 4000..5000, east),
+        (2000..8000, 4000..5000, east),
+        (2000..8000, 7000..8000, seven),
+    ] {
+        let channel_id = format_channel_id([&RouteHistory::from_audit_log(&state, "East", &shown)]);
+        let query = TimelineQuery { channel_id: Some(channel_id), ..TimelineQuery::default() };
+        let selector = ChannelSelector::from_query(&query).ok().unwrap();
+        let history = RouteHistory::from_selector(&state, &selector, &played);
+        assert_eq!(Vec::from_iter(history.iter_channels().map(|channel| channel.id)), [expected]);
+    }
+    for text in ["", "1.2", "1.2.x", "1.2.3-"] {
+        let query = TimelineQuery { channel_id: Some(text.into()), ..TimelineQuery::default() };
+        assert!(ChannelSelector::from_query(&query).is_err(), "{text}");
+    }
+}
+
+/// Mette makes each of `operations`, a second apart from 2 s on, while Anna holds Unit.
+fn cut_off_holder(operations: &[Operation]) -> NodeState {
+    let mut state = NodeState::default();
+    apply_operations(
+        &mut state,
+        500,
+        json!([
+            {"op": "add_channel", "name": "Crane", "recorded": true},
+            {"op": "add_user", "name": "Anna", "number": "71"},
+            {"op": "add_user", "name": "Bo"},
+            {"op": "add_device", "label": "Unit"},
+            {"op": "join", "user": "Anna", "channel": "Crane"},
+        ]),
+    );
+    let enrolment = AddHeadset { user: "Unit".into(), headset: 1 }.into();
+    let sign_in = SignIn { device: "Unit".into(), user: "Anna".into() }.into();
+    let changes = [vec![enrolment, sign_in]].into_iter();
+    let changes = changes.chain(operations.iter().map(|operation| vec![operation.clone()]));
+    for (operations, time_ms) in changes.zip((1000..).step_by(1000)) {
+        let command = Command::Change(ChangeCommand::new(&Change { operations }));
+        let request = Request::new(format!("key-{time_ms}"), command);
+        state
+            .replicated
+            .apply_request(&Request { actor: "mette".into(), time_ms, ..request })
+            .unwrap();
+    }
+    state
+}
+
+fn list_cutoff_operations() -> [(Operation, &'static str); 4] {
+    [
+        (SignOut { device: "Unit".into() }.into(), "signed out by mette"),
+        (
+            SignIn { device: "Unit".into(), user: "Bo".into() }.into(),
+            "signed out by the sign-in of Bo",
+        ),
+        (
+            RevokeHeadset { user: "Unit".into(), headset: 1 }.into(),
+            "cut off by a revocation by mette",
+        ),
+        (RemoveUser { user: "Unit".into() }.into(), "cut off by a revocation by mette"),
+    ]
+}
+
+#[test]
+fn a_timeline_names_whoever_cut_off_the_holder_of_a_device() {
+    for (operation, predicate) in list_cutoff_operations() {
+        let state = cut_off_holder(&[operation]);
+        let user = state.snapshot.find_user("Anna").unwrap().id.0;
+        let presence = [(1000, true), (2050, false), (8000, true), (9000, false)].map(
+            |(since_ms, is_reachable)| PresenceRecord {
+                user,
+                since_ms,
+                is_reachable,
+                ..Default::default()
+            },
+        );
+        let coverage =
+            vec![Coverage { until_ms: 20_000, presence: presence.into(), ..Coverage::default() }];
+        let interval = 1500..10_000;
+        let history = RouteHistory::from_audit_log(&state, "Crane", &interval);
+        let answers = Answers {
+            evidence: Evidence { coverage, ..Evidence::default() },
+            ..Answers::default()
+        };
+        let utc_offset = jiff::tz::Offset::UTC;
+        let incident = Incident { state: state.into(), history, answers, interval, utc_offset };
+        let events = incident.build_timeline(&[], false).events.into_iter();
+        let events =
+            Vec::from_iter(events.map(|event| format!("{}: {}", event.user.unwrap(), event.text)));
+        let cutoff = format!("mette: Anna was {predicate} from 00:00:02 to 00:00:08.");
+        assert_eq!(events, [&cutoff, "Anna: The headset's link was down from 00:00:09."]);
+    }
+}
+
+#[test]
+fn a_search_for_a_worker_finds_whoever_took_the_device_under_any_of_their_names() {
+    let rename =
+        UpdateUser { user: "Anna".into(), name: Some("Ida".into()), ..UpdateUser::default() };
+    for (operation, _) in list_cutoff_operations() {
+        let state = cut_off_holder(&[rename.clone().into(), operation]);
+        let (cache, record) = (AuditCache::default(), state.audit.last().unwrap());
+        let reader = AuditReader::new(&state, &cache);
+        for (text, is_match) in [("anna", true), ("Ida", true), ("71", true), ("Crane", false)] {
+            let filter = AuditFilter::from_search(text, reader.get_histories());
+            let found = filter.describe_matches(&reader, record, 1);
+            assert_eq!(found.is_some(), is_match, "{text}");
+            for line in found.iter().flat_map(|found| [&found.summary, &found.descriptions[0]]) {
+                assert!(line.ends_with(" (Unit was held by Ida (71))"), "{line}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_device_that_its_holder_has_left_names_nobody() {
+    let state = cut_off_holder(&[
+        AddDevice { label: "Spare".into(), site: None }.into(),
+        SignIn { device: "Spare".into(), user: "Anna".into() }.into(),
+        RemoveUser { user: "Unit".into() }.into(),
+    ]);
+    let cache = AuditCache::default();
+    let described =
+        AuditReader::new(&state, &cache).describe_record(state.audit.last().unwrap(), 1, |_| true);
+    assert_eq!(described.unwrap().summary, "remove user Unit");
 }

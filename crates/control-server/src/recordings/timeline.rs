@@ -9,6 +9,7 @@ use quayvox_protocol::recording::{AlarmRecord, EvidenceLevel, FRAME_MS, Query, S
 use quayvox_routing::{ChannelId, EntityKind, Role, Route, UserId, fold_name};
 
 use super::Answers;
+use super::channel_selector::format_channel_id;
 use super::narrator::{Narrator, collect_site_relays, get_route};
 use super::route_history::{Epoch, RelayEpoch, RouteHistory, find_dated_revision};
 use crate::analysis::audit_format::describe_record;
@@ -94,6 +95,7 @@ pub fn join_timelines(
             joined.channel = next.channel;
         }
     }
+    joined.channel_id = format_channel_id(incidents.iter().map(|incident| &incident.history));
     joined.events.sort_by_key(|event| event.time);
     (joined, bursts)
 }
@@ -208,6 +210,7 @@ impl Incident {
         let channel = self.history.iter_channels().last();
         Timeline {
             channel: channel.map(|channel| channel.name.to_string()).unwrap_or_default(),
+            channel_id: format_channel_id([&self.history]),
             from: to_timestamp(self.interval.start),
             until: to_timestamp(self.interval.end),
             events,
@@ -467,13 +470,16 @@ impl Incident {
     /// Returns the alarms, link outages and emergencies of users while they were members.
     fn describe_members(&self, narrator: &Narrator) -> Vec<TimelineEvent> {
         let mut events = Vec::new();
-        let mut add_event = |kind, interval: Interval, user: u32, text| {
+        let was_member = |user: u32, interval: &Interval| {
             let extent = interval.start..interval.end.max(interval.start + 1);
-            let was_member = self.history.epochs.iter().any(|epoch| {
+            self.history.epochs.iter().any(|epoch| {
                 intersect_intervals(&epoch.interval, &extent).is_some()
                     && epoch.channel.iter().any(|channel| channel.listeners.contains(&UserId(user)))
-            });
-            if was_member {
+            })
+        };
+        let mut cutoffs = Vec::new();
+        let mut add_event = |kind, interval: Interval, user: u32, text| {
+            if was_member(user, &interval) {
                 let name = self.get_user_name(user, interval.start);
                 events.push(create_event(kind, interval, Some(name), text));
             }
@@ -488,12 +494,17 @@ impl Incident {
         }
         for (user, outages) in &narrator.outages {
             for outage in outages {
-                let (kind, state) = match narrator.is_sign_out(*user, outage) {
-                    true => (Kind::RouteChange, "Was signed out"),
-                    false => (Kind::LinkDown, "The headset's link was down"),
+                let times = narrator.format_interval(outage);
+                let Some((actor, predicate)) = narrator.describe_cutoff(*user, outage) else {
+                    let text = format!("The headset's link was down {times}.");
+                    add_event(Kind::LinkDown, outage.clone(), *user, text);
+                    continue;
                 };
-                let text = format!("{state} {}.", narrator.format_interval(outage));
-                add_event(kind, outage.clone(), *user, text);
+                cutoffs.extend(was_member(*user, outage).then(|| {
+                    let text =
+                        format!("{} {predicate} {times}.", self.get_user_name(*user, outage.start));
+                    create_event(Kind::RouteChange, outage.clone(), actor.map(String::from), text)
+                }));
             }
         }
         let since = Some(to_timestamp(self.interval.start));
@@ -521,6 +532,7 @@ impl Incident {
             }
             add_event(Kind::Emergency, raised_at_ms..end_ms, sender.0, text);
         }
+        events.extend(cutoffs);
         events
     }
 

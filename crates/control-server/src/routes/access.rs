@@ -230,13 +230,22 @@ pub fn describe_origin(state: &NodeState, origin: Option<&control::Origin>) -> O
 
 /// An actor that is newer than a record has only reused the name of that record's creator.
 fn find_creation_time_ms(state: &NodeState, actor: &str) -> Option<i64> {
-    let origin = match actor.strip_prefix(TOKEN_ACTOR_PREFIX).map(fold_name) {
-        Some(name) => {
-            &state.principals.tokens.values().find(|token| fold_name(&token.name) == name)?.origin
-        }
-        None => &state.principals.find_account(actor)?.origin,
+    let origin = match actor.starts_with(TOKEN_ACTOR_PREFIX) {
+        true => &find_token(state, actor)?.origin,
+        false => &state.principals.find_account(actor)?.origin,
     };
     origin.as_ref().map(|origin| origin.time_ms)
+}
+
+/// `actor` is an account's name, or `token:NAME`.
+pub fn find_principal(state: &NodeState, actor: &str) -> Option<Principal> {
+    let token = find_token(state, actor).map(|token| describe_token(state, token));
+    token.or_else(|| Some(describe_account(state, state.principals.find_account(actor)?)))
+}
+
+fn find_token<'a>(state: &'a NodeState, actor: &str) -> Option<&'a Token> {
+    let name = fold_name(actor.strip_prefix(TOKEN_ACTOR_PREFIX)?);
+    Some(state.principals.tokens.values().find(|token| fold_name(&token.name) == name)?)
 }
 
 pub fn describe_account(state: &NodeState, account: &Account) -> Principal {
@@ -253,7 +262,8 @@ pub fn describe_token(state: &NodeState, token: &Token) -> Principal {
         expires_at: token.expires_at_ms.map(to_timestamp),
         can_play_recordings: token.can_play_recordings
             || token.role() == control::AccessRole::Admin,
-        version: 0,
+        // A token's role and sites never change, but a new token can reuse its name.
+        version: token.origin.as_ref().map_or(0, |origin| origin.time_ms as u64),
         origin: describe_origin(state, token.origin.as_ref()),
     }
 }

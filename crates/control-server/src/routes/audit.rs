@@ -8,7 +8,8 @@ use tokio::task::block_in_place;
 use super::prelude::*;
 use super::{build_text_filter, to_timestamp};
 use crate::analysis::audit_filter::AuditFilter;
-use crate::analysis::audit_format::{describe_gap, describe_record, write_csv};
+use crate::analysis::audit_format::{describe_gap, write_csv};
+use crate::analysis::audit_reader::AuditReader;
 
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 10_000;
@@ -142,15 +143,15 @@ fn find_last_change_before(
     Some(record.get_revision())
 }
 
-fn iter_matching_changes(
-    caller: &Caller,
-    state: &NodeState,
-    query: &AuditQuery,
+fn iter_matching_changes<'a>(
+    caller: &'a Caller,
+    state: &'a NodeState,
+    query: &'a AuditQuery,
 ) -> impl Iterator<Item = AuditRecord> {
     let has_text = build_text_filter(query.search.as_deref());
-    let filter = query.search.as_deref().map(|text| {
-        AuditFilter::from_search(text, &caller.server.name_changes.collect_histories(state))
-    });
+    let reader = AuditReader::new(state, &caller.server.audit_cache);
+    let filter =
+        query.search.as_deref().map(|text| AuditFilter::from_search(text, reader.get_histories()));
     let last_earlier = query.since.and_then(|since| find_last_change_before(state, since));
     let may_be_later = move |revision| Some(revision) > last_earlier;
     let records = state.audit.iter_selected(move |segment| {
@@ -174,8 +175,8 @@ fn iter_matching_changes(
     std::iter::from_fn(next_record).filter_map(move |record| {
         let max_operation_count = query.max_operation_count.unwrap_or(usize::MAX);
         match filter.as_ref().filter(|_| !has_text(&record.actor)) {
-            Some(filter) => filter.describe_matches(state, &record, max_operation_count),
-            None => describe_record(&record, max_operation_count, |_| true),
+            Some(filter) => filter.describe_matches(&reader, &record, max_operation_count),
+            None => reader.describe_record(&record, max_operation_count, |_| true),
         }
     })
 }

@@ -1,25 +1,39 @@
 //! Reads of pooled devices.
 
-use quayvox_api::types::{DeviceDetails, ListQuery, NameQuery};
+use axum::Extension;
+use quayvox_api::types::{DeviceDetails, ErrorCode, ListQuery, NameQuery};
+use quayvox_protocol::transport::Identity;
 use quayvox_routing::{User, UserKind};
 use tokio::task::block_in_place;
 
 use super::directory::{build_filter, require_user};
 use super::prelude::*;
+use crate::http::Peer;
+use crate::sighting_exchange::SharedSightings;
 
 pub fn build_router() -> ApiRouter {
-    ApiRouter::new().routes(routes!(list_devices)).routes(routes!(get_device))
+    ApiRouter::new()
+        .routes(routes!(list_devices))
+        .routes(routes!(get_device))
+        .routes(routes!(list_sightings))
 }
 
-/// List pooled devices; `search` also matches the holder's name
+/// List pooled devices; `search` matches the label, the site, and the holder's name and number
 #[utoipa::path(get, path = "/v1/devices", params(ListQuery),
     responses((status = OK, body = Vec<DeviceDetails>)))]
 async fn list_devices(caller: Caller, Query(query): Query<ListQuery>) -> HttpResult<Response> {
     let state = caller.read_state_allowing_stale(query.stale).await?;
     let (snapshot, is_match) = (&state.snapshot, build_filter(&state.snapshot, &query)?);
     let devices = snapshot.iter_users(UserKind::Device).filter(|device| {
-        let mut ids = [device.id].into_iter().chain(device.holder);
-        ids.any(|id| is_match(&snapshot.users[&id].name, device.site))
+        let holder = device.holder.map(|id| &snapshot.users[&id]);
+        let site = device.site.and_then(|id| snapshot.topology.sites.get(&id));
+        let texts = [
+            Some(&device.name),
+            site.map(|site| &site.name),
+            holder.map(|holder| &holder.name),
+            holder.and_then(|holder| holder.number.as_ref()),
+        ];
+        texts.into_iter().flatten().any(|text| is_match(text, device.site))
     });
     let details = devices.map(|device| describe_device(&state, device));
     Ok(block_in_place(|| Json(Vec::from_iter(details)).into_response()))
@@ -34,6 +48,24 @@ async fn get_device(caller: Caller, Query(query): Query<NameQuery>) -> JsonResul
     let device = user.filter(|user| user.kind == UserKind::Device);
     let device = device.ok_or_else(|| HttpError::not_found("device", &query.name))?;
     Ok(Json(describe_device(&state, device)))
+}
+
+/// List this node's last report of each device; needs a control node's TLS client certificate
+#[utoipa::path(get, path = "/v1/sightings", security(()), responses((status = OK, body = Object)))]
+async fn list_sightings(
+    server: Anonymous,
+    Extension(peer): Extension<Peer>,
+) -> HttpResult<Response> {
+    let state = server.control.get_state();
+    match server.authorities.authenticate_peer(peer) {
+        Some(Identity::Control(node)) if !state.removed_nodes.contains(&node) => {
+            Ok(block_in_place(|| Json(SharedSightings::from_state(&state)).into_response()))
+        }
+        _ => {
+            let message = "this endpoint needs a control node's TLS client certificate";
+            Err(HttpError::new(ErrorCode::Unauthenticated, message))
+        }
+    }
 }
 
 fn describe_device(state: &NodeState, device: &User) -> DeviceDetails {

@@ -11,7 +11,8 @@ use tokio::task::block_in_place;
 use super::prelude::*;
 use super::recordings::read_state_with_routes;
 use crate::analysis::audit_filter::AuditFilter;
-use crate::analysis::audit_format::describe_record;
+use crate::analysis::audit_reader::AuditReader;
+use crate::analysis::explained_changes::select_changes;
 use crate::analysis::explanation::{RouteExplanation, explain_route};
 use crate::analysis::name_history::find_user_history;
 use crate::recordings::explanation::PairEvidence;
@@ -20,8 +21,6 @@ use crate::recordings::route_history::{
     find_dated_revision, find_displaced_state, find_record_time_ms, has_undated_end,
     iter_transitions,
 };
-
-const LISTED_CHANGE_COUNT: usize = 5;
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_explanation))
@@ -120,9 +119,9 @@ fn build_explanation(
     query: &ExplainQuery,
 ) -> HttpResult<(Explanation, [Option<UserId>; 2])> {
     let version = snapshot.revision.version;
-    let histories = server.name_changes.collect_histories(state);
+    let reader = AuditReader::new(state, &server.audit_cache);
     let find_history = |name: &str| {
-        find_user_history(&histories, snapshot, name)
+        find_user_history(reader.get_histories(), snapshot, name)
             .ok_or_else(|| super::directory::reject_user_name(snapshot, name))
     };
     let subjects = [find_history(&query.talker)?, find_history(&query.listener)?];
@@ -171,16 +170,19 @@ fn build_explanation(
         })
     };
     let changes = records.filter_map(|record| {
-        filter.describe_matches(state, &record, usize::MAX).or_else(|| {
-            let patches = describe_record(&record, usize::MAX, |operation| match operation {
-                Operation::AddPatch(patch) => patch.channels.iter().any(is_own_channel),
-                Operation::RemovePatch(patch) => is_own_channel(&patch.channel),
-                _ => false,
-            });
+        filter.describe_matches(&reader, &record, usize::MAX).or_else(|| {
+            let patches =
+                reader.describe_record(&record, usize::MAX, |operation| match operation {
+                    Operation::AddPatch(patch) => patch.channels.iter().any(is_own_channel),
+                    Operation::RemovePatch(patch) => is_own_channel(&patch.channel),
+                    _ => false,
+                });
             patches.filter(|described| described.operation_count > 0)
         })
     });
-    let changes: Vec<_> = changes.take(LISTED_CHANGE_COUNT).collect();
+    let own_channels = users.iter().flatten().flat_map(|user| snapshot.iter_user_channels(user));
+    let (changes, has_omitted_changes) =
+        select_changes(changes, own_channels.map(|channel| &*channel.name));
     for change in changes.iter().filter(|_| channels.is_empty()) {
         reasons.extend(change.operations.iter().filter_map(|operation| {
             let Operation::RemoveChannel(removal) = operation else { return None };
@@ -203,8 +205,14 @@ fn build_explanation(
             reasons.extend(users.iter().flatten().filter_map(|user| describe_link(state, user)))
         }
     }
-    let explanation =
-        Explanation { version, routed: !channels.is_empty(), channels, reasons, changes };
+    let explanation = Explanation {
+        version,
+        routed: !channels.is_empty(),
+        channels,
+        reasons,
+        changes,
+        has_omitted_changes,
+    };
     Ok((explanation, users.map(|user| user.map(|user| user.id))))
 }
 

@@ -63,6 +63,7 @@ async fn get_quality(caller: Caller, Query(query): Query<QualityQuery>) -> JsonR
     let sites = state.snapshot.topology.sites.values().map(|site| SiteQuality {
         site: site.name.to_string(),
         samples: history.collect_samples(site.id, now, window_s),
+        outages: history.collect_outages(site.id, now, window_s),
         late_periods: history.collect_late_periods(site.id, now, window_s),
     });
     Ok(Json(Quality {

@@ -18,6 +18,7 @@ use tokio::task::block_in_place;
 use super::prelude::*;
 use super::to_timestamp;
 use crate::recordings::archive::{write_archive, write_mix};
+use crate::recordings::channel_selector::{ChannelSelector, select_dated_id};
 use crate::recordings::narrator::{collect_incomplete_sites, parse_utc_offset};
 use crate::recordings::route_history::{RouteHistory, drop_foreign_records, find_displaced_state};
 use crate::recordings::timeline::{Incident, build_query, join_timelines};
@@ -90,6 +91,14 @@ async fn set_recording_right(
             "{actor:?} is an admin, who always has this right"
         )));
     }
+    if let Some(version) = request.base_version
+        && !state.has_key(&caller.actor, &request.key)
+        && super::access::find_principal(&state, &actor)
+            .is_some_and(|found| found.version != version)
+    {
+        let message = format!("{actor:?} was changed after you read it; review it first");
+        return Err(super::changes::reject_as_conflict(message));
+    }
     let right = RecordingRight { actor, is_granted: request.granted };
     caller.submit_command(&request.key, Command::SetRecordingRight(right)).await?;
     Ok(Json(request))
@@ -123,10 +132,14 @@ pub(super) async fn read_state_with_routes(
 /// A part of a query's interval, with the state whose audit log has it.
 type HistoryPart = (Arc<NodeState>, RouteHistory, Interval);
 
-/// Splits `interval` at each restore that replaced an audit log which has the channel `name`.
-fn split_history(present: &Arc<NodeState>, name: &str, interval: &Interval) -> Vec<HistoryPart> {
+/// Splits `interval` at each restore that replaced an audit log which has the selected channel.
+fn split_history(
+    present: &Arc<NodeState>,
+    selector: &ChannelSelector,
+    interval: &Interval,
+) -> Vec<HistoryPart> {
     let read_history = |state: Arc<NodeState>, part: Interval| {
-        let history = RouteHistory::from_audit_log(&state, name, &part);
+        let history = RouteHistory::from_selector(&state, selector, &part);
         (state, history, part)
     };
     let (mut parts, mut start_ms) = (Vec::new(), interval.start);
@@ -147,13 +160,20 @@ fn split_history(present: &Arc<NodeState>, name: &str, interval: &Interval) -> V
 
 fn authorize_history(
     caller: &Caller,
-    name: &str,
+    selector: &ChannelSelector,
     (state, history, _): &HistoryPart,
 ) -> HttpResult<()> {
     let restores = state.iter_restores().map(|(revision, _)| revision);
     let foreign = restores.filter(|revision| state.is_foreign_restore(*revision)).last();
     let past = history.iter_epochs().map(|epoch| (&epoch.snapshot, epoch.channel.as_ref()));
-    for (snapshot, channel) in past.chain([(&state.snapshot, state.snapshot.find_channel(name))]) {
+    let present = match selector {
+        ChannelSelector::Name(name) => state.snapshot.find_channel(name),
+        ChannelSelector::Ids(ids) => {
+            let (revision, id) = select_dated_id(ids, state.snapshot.revision);
+            state.snapshot.channels.get(&id).filter(|_| Some(revision) >= foreign)
+        }
+    };
+    for (snapshot, channel) in past.chain([(&state.snapshot, present)]) {
         let Some(channel) = channel else { continue };
         // The audit log of another cluster's backup has that cluster's site ids.
         let site = channel.site.and_then(|id| match Some(snapshot.revision) < foreign {
@@ -181,14 +201,18 @@ async fn fetch_incidents(
     let (interval, utc_offset) =
         (parse_interval(query, get_time_ms())?, parse_utc_offset(query.utc_offset_s)?);
     let present = read_state_with_routes(caller, &interval).await?;
-    let parts = block_in_place(|| split_history(&present, &query.channel, &interval));
+    let selector = ChannelSelector::from_query(query)?;
+    let parts = block_in_place(|| split_history(&present, &selector, &interval));
     if parts.iter().all(|(_, history, _)| history.iter_channels().next().is_none()) {
         return Err(HttpError::new(
             ErrorCode::NotFound,
-            format!("the audit log has no channel {:?} in that interval", query.channel),
+            format!(
+                "the audit log has no channel {:?} in that interval",
+                query.channel_id.as_ref().unwrap_or(&query.channel)
+            ),
         ));
     }
-    parts.iter().try_for_each(|part| authorize_history(caller, &query.channel, part))?;
+    parts.iter().try_for_each(|part| authorize_history(caller, &selector, part))?;
     let topology = &present.snapshot.topology;
     if topology.iter_nodes(Role::Recorder).next().is_none() {
         let message = "the cluster has no recorder; add one with `ctl node add --role recorder`";
@@ -268,13 +292,14 @@ HttpError::new(ErrorCode::Refused, message)
     let may_have_audio = histories.clone().any(|history| {
         history.is_incomplete || history.iter_channels().any(|channel| channel.recorded)
     });
-    if content_type == WAV_CONTENT_TYPE && !may_have_audio {
-        let message = format!("channel {:?} was not recorded in that interval", query.channel);
-        return Err(HttpError::invalid(message));
-    }
-    let verb = if query.playback { "play" } else { "export" };
     let name =
         histories.flat_map(RouteHistory::iter_channels).last().map_or("", |channel| &channel.name);
+    if content_type == WAV_CONTENT_TYPE && !may_have_audio {
+        return Err(HttpError::invalid(format!(
+            "channel {name:?} was not recorded in that interval"
+        )));
+    }
+    let verb = if query.playback { "play" } else { "export" };
     let [from, until] = [incidents[0].interval.start, incidents[incidents.len() - 1].interval.end]
         .map(to_timestamp);
     let summary = format!("{verb} the recording of channel {name:?} from {from} until {until}");

@@ -1,6 +1,7 @@
 //! What relays report. It is not in the Raft log, so it stays live without a majority.
 
 mod access_points;
+mod outages;
 mod quality;
 pub mod sightings;
 #[cfg(test)]
@@ -52,6 +53,8 @@ pub struct SoftState {
     /// The source and time of the last refused copy of each relay.
     pub duplicate_relays: OrdMap<NodeId, (SocketAddr, Instant)>,
     topology_revision: Revision,
+    /// The first and the last of the uninterrupted calls of `record_outages`.
+    observed_times: Option<(Instant, Instant)>,
     pub quality: quality::QualityHistory,
     pub access_points: access_points::AccessPointHistory,
     pub sightings: sightings::Sightings,
@@ -117,14 +120,19 @@ impl SoftState {
         }
         relay_headsets.insert((user, headset));
         self.sightings.record_report(wall_time, report);
+        let device_faults = report.device_faults.unwrap_or_default();
         let session = ReportedSession {
             user,
             headset,
             relay,
             site,
-            talk_channel: report.talk_channel.map(ChannelId),
+            // A held button sends silence from a lost microphone.
+            talk_channel: report
+                .talk_channel
+                .map(ChannelId)
+                .filter(|_| !device_faults.is_microphone_lost),
             link,
-            device_faults: report.device_faults.unwrap_or_default(),
+            device_faults,
             is_locked: report.device_details.is_some_and(|details| details.is_locked),
         };
         self.sessions.insert((user, headset, relay), session);

@@ -26,6 +26,8 @@ const MIN_SITE_FRAME_COUNT: u64 = 1000;
 
 /// The stored form of a bucket: its start, and each site's expected and on-time frames.
 pub type StoredBucket = (i64, Vec<(SiteId, u64, u64)>);
+/// The stored form of an outage: its start and site, and its end.
+pub type StoredOutage = ((i64, SiteId), i64);
 
 #[derive(Clone, Copy, Default)]
 pub struct FrameCounts {
@@ -92,6 +94,10 @@ fn to_timestamp(second: i64) -> Timestamp {
 pub struct QualityHistory {
     /// By start in Unix seconds. A bucket is absent only if this node was not running.
     buckets: OrdMap<i64, OrdMap<SiteId, FrameCounts>>,
+    /// The seconds in which a site was out of service: each run's start and site, and its end.
+    outages: OrdMap<(i64, SiteId), i64>,
+    /// The start and end of each site's last run.
+    last_outages: OrdMap<SiteId, (i64, i64)>,
     /// Since this node started.
     pub totals: OrdMap<SiteId, FrameCounts>,
 }
@@ -107,6 +113,47 @@ impl QualityHistory {
             }
         }
         start
+    }
+
+    /// Records that `site` has no relay and no headset in the second of `time`. No listener can report
+    /// the speech that is lost then.
+    pub fn record_outage(&mut self, time: Timestamp, site: SiteId) {
+        let second = time.as_second();
+        let last = self.last_outages.get(&site);
+        // Each run lies within one hour, as does each file of the store.
+        let continued = last.filter(|(start, end)| {
+            (*start..=*end + 1).contains(&second) && start / 3600 == second / 3600
+        });
+        let start = continued.map_or(second, |(start, _)| *start);
+        self.last_outages.insert(site, (start, second + 1));
+        self.outages.insert((start, site), second + 1);
+        while let Some(&(key, end)) = self.outages.get_min()
+            && end < second - HISTORY_DURATION_S
+        {
+            self.outages.remove(&key);
+        }
+    }
+
+    pub fn export_outages(&self, starts: Range<i64>) -> Vec<StoredOutage> {
+        let outages = self.outages.range((starts.start, SiteId(0))..(starts.end, SiteId(0)));
+        outages.map(|(key, end)| (*key, *end)).collect()
+    }
+
+    pub fn import_outages(&mut self, outages: Vec<StoredOutage>) {
+        self.outages.extend(outages);
+    }
+
+    pub fn collect_outages(&self, site: SiteId, now: Timestamp, window_s: i64) -> Vec<QualityGap> {
+        let (mut periods, first) = (Vec::<QualityGap>::new(), now.as_second() - window_s);
+        let runs = self.outages.iter().filter(|((_, other), end)| *other == site && **end > first);
+        for (&(start, _), &end) in runs {
+            let (from, until) = (to_timestamp(start.max(first)), to_timestamp(end).min(now));
+            match periods.last_mut().filter(|last| last.until >= from) {
+                Some(last) => last.until = last.until.max(until),
+                None => periods.push(QualityGap { from, until }),
+            }
+        }
+        periods
     }
 
     pub fn add_statistics(

@@ -56,6 +56,15 @@ impl Sightings {
         }
     }
 
+    /// Keeps the later of each entry of `others` and this node's own.
+    pub fn merge_sightings(&mut self, others: Vec<(UserId, Sighting)>) {
+        for (device, other) in others {
+            if self.0.get(&device).is_none_or(|own| own.time < other.time) {
+                self.0.insert(device, other);
+            }
+        }
+    }
+
     /// Takes constant time on average.
     pub fn remove_unknown_users(&mut self, snapshot: &Snapshot) {
         if self.0.len() > 2 * snapshot.users.len() + 1024 {

@@ -316,4 +316,9 @@ impl Evidence {
             Some(headset.last_report).filter(|contact| *contact != LastContact::default());
         sessions.chain(reported).max_by_key(|contact| contact.time)
     }
+
+    /// Returns whether a relay has heard the headset, and it has not powered off in order since.
+    pub fn may_be_running(&self, user: UserId, headset: HeadsetId) -> bool {
+        self.get_headset((user, headset)).is_some_and(|headset| headset.may_be_running)
+    }
 }

@@ -12,6 +12,7 @@ mod disks;
 mod emergencies;
 mod exposure;
 mod fixture;
+mod history;
 mod http;
 mod identity;
 #[cfg(feature = "sound")]

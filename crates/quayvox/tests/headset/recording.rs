@@ -498,7 +498,12 @@ fn a_pooled_device_reports_for_its_holder_and_a_sign_out_is_no_link_outage() {
     });
     let missed = send_burst(&mut talker, || drop(listener.record_audio(1000)));
     wait_for_explanation(&cluster, "anna unit", heard.start + 300, "ben's headset played");
-    wait_for_explanation(&cluster, "anna ben", missed.end - 500, "was signed out from");
+    wait_for_explanation(
+        &cluster,
+        "anna ben",
+        missed.end - 500,
+        "was signed out by headset:unit from",
+    );
 }
 
 #[test]

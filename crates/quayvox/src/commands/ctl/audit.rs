@@ -151,5 +151,9 @@ fn format_page(page: &AuditPage) -> String {
 
 fn format_explanation(explanation: &Explanation) -> String {
     let changes = format_records(&explanation.changes);
-    format!("{}\n\nLast changes to either user:\n{changes}", explanation.reasons.join("\n"))
+    let note = match explanation.has_omitted_changes {
+        true => "\nOther changes are omitted; `ctl audit --search NAME` lists all.",
+        false => "",
+    };
+    format!("{}\n\nLast changes to either user:\n{changes}{note}", explanation.reasons.join("\n"))
 }

@@ -79,7 +79,8 @@ pub async fn run_command(command: RecordingCommand, context: &Context) -> anyhow
         RecordingCommand::Grant { name } => (name, true),
         RecordingCommand::Revoke { name } => (name, false),
     };
-    let body = RecordingRightRequest { key: context.key.clone(), name, granted };
+    let body =
+        RecordingRightRequest { key: context.key.clone(), name, granted, base_version: None };
     let format_text = |right: &RecordingRightRequest| {
         format!("{} may {}play recordings", right.name, if right.granted { "" } else { "not " })
     };

@@ -154,6 +154,15 @@ fn format_quality(quality: &Quality) -> String {
     if periods.clone().next().is_some() {
         sections.push(format_table(["SITE", "UNDER 99% FROM", "UNTIL", "ON TIME"], periods));
     }
+    let outages = quality.sites.iter().flat_map(|site| {
+        let periods = site.outages.iter();
+        periods
+            .map(|period| [site.site.clone(), format_time(period.from), format_time(period.until)])
+    });
+    if outages.clone().next().is_some() {
+        let table = format_table(["SITE", "NO RELAY FROM", "UNTIL"], outages);
+        sections.push(table + "\nON TIME omits the speech that was lost in these outages.");
+    }
     let access_points = quality.access_points.iter().map(|point| {
         [
             point.bssid.clone(),

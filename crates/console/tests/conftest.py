@@ -92,6 +92,9 @@ def crew(cluster: Cluster) -> Iterator[Crew]:
     )
     yield crew
     # Every page shows these.
+    for channel in cluster.run_ctl("channel", "list", f"--search={suffix}"):
+        if channel["safety_critical"]:
+            cluster.run_ctl("channel", "remove", channel["name"], "--confirm")
     for alert in cluster.run_ctl("alert", "list"):
         if not alert["acknowledged_by"]:
             cluster.run_ctl("alert", "acknowledge", alert["id"])

@@ -1,5 +1,6 @@
 """Sign-in, roles, API tokens, and headset enrolment."""
 
+import copy
 import json
 from collections.abc import Callable
 
@@ -64,6 +65,7 @@ def test_sign_out_and_revocation_end_one_session_each(
     account = console.find_region("Accounts").get_by_role("row", name="Jonas")
     account.get_by_role("button", name="Edit").click()
     console.dialog.get_by_label("Role").select_option("dispatcher")
+    console.dialog.get_by_label("All sites").check()
     console.submit_dialog()
     expect(account).to_contain_text("dispatcher")
     expect(second.connection).to_have_text("Live")
@@ -141,6 +143,7 @@ def test_old_account_row_resets_only_the_password(console, cluster):
     open_account_editor(console, "Lars")
     put_account(cluster, "Lars", "viewer")
     console.dialog.get_by_label("Role").select_option("dispatcher")
+    console.dialog.get_by_label("All sites").check()
     console.submit_dialog()
     expect(console.dialog.get_by_role("alert")).to_contain_text("changed")
     console.dialog.get_by_label("Role").select_option("admin")
@@ -208,3 +211,51 @@ def test_the_administration_log_names_a_change_of_sites(cluster, crew):
     cluster.call_api("/v1/accounts/create", account)
     cluster.run_ctl("account", "update", name, "--site=site-1")
     assert "site-1" in cluster.capture_ctl_output("audit", "--administration", f"--search={name}")
+
+
+def test_an_old_dialog_grants_no_recordings_of_further_sites(console, cluster, crew):
+    name = f"Nina{crew.suffix}"
+    put_account(cluster, name, "dispatcher", ["site-0"])
+    console.open_page("Access")
+    console.find_region("Accounts").get_by_role("row", name=name).get_by_text("Allow").click()
+    expect(console.dialog).to_contain_text("recordings of site-0")
+    put_account(cluster, name, "viewer")
+    console.submit_dialog()
+    expect(console.dialog.get_by_role("alert")).to_contain_text("was changed")
+    assert not sign_in(cluster, name)["can_play_recordings"]
+
+
+def test_a_viewer_becomes_a_dispatcher_only_of_chosen_sites(console, cluster, crew):
+    name = f"Ole{crew.suffix}"
+    put_account(cluster, name, "viewer")
+    open_account_editor(console, name)
+    expect(console.dialog.get_by_label("site-0")).to_be_hidden()
+    console.dialog.get_by_label("Role").select_option("dispatcher")
+    console.submit_dialog()
+    expect(console.dialog.get_by_role("alert")).to_contain_text("Tick the sites")
+    console.dialog.get_by_label("All sites").check()
+    console.dialog.get_by_label("site-0").check()
+    console.submit_dialog()
+    expect(console.dialog).to_be_hidden()
+    assert sign_in(cluster, name)["sites"] == ["site-0"]
+
+
+def test_a_removal_names_the_tokens_that_stay_and_cannot_be_cancelled_once_sent(
+    console, cluster, crew
+):
+    name = f"Per{crew.suffix}"
+    put_account(cluster, name, "admin")
+    session = copy.copy(cluster)
+    session.token = sign_in(cluster, name)["token"]
+    session.call_api("/v1/tokens", {"name": f"wall{crew.suffix}", "role": "viewer"})
+    console.open_page("Access")
+    console.find_region("Accounts").get_by_role("row", name=name).get_by_text("Remove").click()
+    expect(console.dialog).to_contain_text(f"API tokens: wall{crew.suffix}.")
+    routes = []
+    console.page.route("**/v1/accounts/remove", lambda route: routes.append(route))
+    console.submit_dialog()
+    for _ in range(3):
+        console.page.keyboard.press("Escape")
+        expect(console.dialog.get_by_role("button", name="Cancel")).to_be_disabled()
+    routes[0].continue_()
+    expect(console.page.locator("dialog")).to_have_count(0)

@@ -172,12 +172,14 @@ def test_retry_after_lost_response_applies_once(
 
 @pytest.mark.usefixtures("safety_channel_in_use")
 def test_safety_critical_move_needs_confirmation(console: Console, crew: Crew) -> None:
+    console.find_member(crew.channel, crew.talker).click()
+    console.click_button("Move")
     for button_name, state in [("Cancel", "Not applied"), ("Change anyway", "In effect")]:
-        console.find_member(crew.channel, crew.talker).click()
-        console.move_selection(crew.other_channel)
+        console.dialog.get_by_label("To channel").fill(crew.other_channel)
+        console.page.keyboard.press("Enter")
         expect(console.dialog).to_contain_text(f"is in use, and this takes {crew.talker} out")
         expect(console.dialog.get_by_role("button", name="Cancel")).to_be_focused()
-        console.click_button(button_name)
+        console.dialog.get_by_role("button", name=button_name).click()
         console.expect_change("Move", state)
     expect(console.find_member(crew.other_channel, crew.talker)).to_be_visible()
 

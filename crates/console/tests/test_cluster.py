@@ -238,3 +238,33 @@ def test_a_late_period_that_fills_the_window_has_no_start_or_end(console):
     console.page.route("**/v1/quality?*", fulfill_quality)
     console.open_page("Cluster")
     assert "or earlier, and still at" in console.page.get_by_text("Under 99% from").inner_text()
+
+
+def test_quality_names_an_outage_and_the_first_of_many_late_periods(console):
+    def create_period(start_minute, end):
+        return {"from": f"2027-01-10T10:{start_minute:02}:00Z", "until": end}
+
+    late_periods = [
+        {**create_period(minute, f"2027-01-10T10:{minute:02}:10Z"), "on_time_percent": 50}
+        for minute in range(8)
+    ]
+    site = {
+        "site": "site-0",
+        "samples": [{"time": "2027-01-10T10:20:00Z", "frame_count": 100, "on_time_percent": 100}],
+        "late_periods": late_periods,
+        "outages": [create_period(10, "2027-01-10T10:10:45Z")],
+    }
+    quality = {"interval_s": 10, "sites": [site], "gaps": [], "access_points": []}
+    console.page.route("**/v1/quality?*", lambda route: route.fulfill(json=quality))
+    console.open_page("Cluster")
+    figure = console.page.locator("figure")
+    expect(figure).to_contain_text("no relay for 45 s, otherwise 100.00% on time")
+    expect(figure).to_contain_text("8 times, first from 11:00")
+
+
+def test_no_button_opens_a_node_that_does_not_answer(console, cluster):
+    console.page.route("**/v1/board", lambda route: route.abort())
+    with pause_processes(*(node["pid"] for node in cluster.control_nodes[:2])):
+        expect(console.connection).to_have_text("Not live")
+        buttons = console.page.get_by_role("button", name="Open control")
+        expect(buttons).to_have_text([f"Open {cluster.control_nodes[2]['name']}"])

@@ -11,7 +11,7 @@ from array import array
 from collections.abc import Iterator
 
 import pytest
-from console_page import Console, format_local_time
+from console_page import PHONE, Console, format_local_time
 from local_cluster import Cluster, pause_processes, wait_until
 from playwright.sync_api import Locator, expect
 
@@ -139,3 +139,50 @@ def test_a_burst_after_a_rename_plays_from_the_former_name(console, former_name,
     timeline = show_timeline(console, former_name)
     timeline.get_by_role("button", name="Play", exact=True).first.click()
     wait_until(lambda: console.page.evaluate("peaks.some((peak) => peak > 0.05)"))
+
+
+def test_a_shown_timeline_plays_its_own_channel_after_its_name_has_passed_on(
+    open_console, cluster, crew, former_name, burst_time
+):
+    console = open_console(cluster.token, **PHONE)
+    console.page.evaluate(RECORD_PEAKS)
+    timeline = show_timeline(console, former_name)
+    play_button = timeline.get_by_role("button", name="Play", exact=True).first
+    play_button.scroll_into_view_if_needed()
+    expect(play_button).to_be_in_viewport(ratio=1)
+    assert timeline.locator(".table").evaluate("table => table.scrollWidth <= table.clientWidth")
+    rename = {"op": "update_channel", "channel": crew.other_channel, "name": former_name}
+    cluster.apply_operations({**rename, "recorded": True})
+    play_button.click()
+    wait_until(lambda: console.page.evaluate("peaks.some((peak) => peak > 0.05)"))
+
+
+def test_playback_starts_before_its_download_ends(console, crew, burst_time):
+    # The response stalls after its first second of audio.
+    console.page.evaluate("""() => {
+      const fetchResponse = fetch;
+      window.fetch = async (url, options) => {
+        const response = await fetchResponse(url, options);
+        if (!String(url).includes("recording.wav")) return response;
+        const bytes = new Uint8Array(await response.arrayBuffer()).slice(0, 100_001);
+        return new Response(new ReadableStream({ start: (stream) => stream.enqueue(bytes) }));
+      };
+    }""")
+    console.page.evaluate(RECORD_PEAKS)
+    show_timeline(console, crew.channel).get_by_role("button", name="Play all").click()
+    wait_until(lambda: console.page.evaluate("peaks.some((peak) => peak > 0.05)"))
+    expect(console.page.get_by_role("timer")).to_contain_text("Loading")
+
+
+def test_an_export_outlasts_its_page_and_its_control_node(console, cluster, crew):
+    button = show_timeline(console, crew.channel).get_by_role("button", name="Export incident")
+    expect(button).to_be_visible()
+    with (
+        pause_processes(cluster.control_nodes[0]["pid"]),
+        console.page.expect_download() as download,
+    ):
+        button.click()
+        console.open_page("Board")
+        expect(console.page.get_by_role("progressbar")).to_be_visible()
+    with zipfile.ZipFile(download.value.path()) as archive:
+        assert json.loads(archive.read("timeline.json"))["channel"] == crew.channel

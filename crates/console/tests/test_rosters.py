@@ -191,3 +191,34 @@ def test_a_past_time_is_reported_in_the_local_zone(console, crew):
 def test_a_truncated_list_of_errors_says_so(console, crew):
     preview_rows(console, *((f"Unknown {index}", crew.channel) for index in range(150)))
     expect(console.find_region("Import")).to_contain_text("150 errors; the first 100 are listed")
+
+
+def test_a_slow_preview_is_discarded_with_its_file(console, crew):
+    routes = []
+    console.page.route("**/v1/rosters/preview?*", lambda route: routes.append(route), times=1)
+    console.open_page("Rosters")
+    console.preview_roster(f"Name;Channel\n{crew.talker};{crew.other_channel}".encode(), "old.csv")
+    expect(console.page.locator("button[aria-busy]")).to_have_text("Preview")
+    console.preview_roster(f"Name;Channel\n{crew.listener};{crew.other_channel}".encode())
+    expect(console.find_row(crew.listener)).to_be_visible()
+    routes[0].continue_()
+    expect(console.find_region("Import")).not_to_contain_text(crew.talker)
+
+
+def test_scheduling_counts_the_rows_that_the_preview_omits(console, crew):
+    preview_rows(console, (crew.talker, crew.other_channel), (crew.listener, crew.channel))
+    console.click_button("Schedule")
+    expect(console.dialog).to_contain_text("reverts any move made until then")
+    expect(console.dialog).to_contain_text("includes 1 row that")
+
+
+@pytest.mark.usefixtures("safety_channel_in_use")
+def test_dismissing_held_back_moves_names_them_first(console, cluster, crew):
+    schedule_moves(cluster, crew)
+    console.page.get_by_role("link", name="held back 2").click()
+    console.find_region("Scheduled changes").get_by_role("button", name="Dismiss").click()
+    expect(console.dialog).to_contain_text(f"move {crew.talker} from")
+    assert "/v1/schedules/dismiss" not in console.write_paths
+    console.page.keyboard.press("Shift+Tab")
+    console.page.keyboard.press("Enter")
+    expect(console.page.get_by_text("Nothing is scheduled")).to_be_visible()

@@ -618,3 +618,13 @@ def test_the_talk_button_says_that_the_sender_is_offline(voice, crew, other_nati
     voice.click_button("Acknowledge")
     other_native.process.kill()
     expect(voice.talk_button).to_contain_text(f"{crew.listener} (offline)")
+
+
+def test_leaving_the_page_binds_no_talk_key(open_voice):
+    voice = open_voice()
+    voice.click_button("Talk key or pedal: F8")
+    Console(voice.page).open_page("Board")
+    voice.page.get_by_role("searchbox").press_sequentially("kran")
+    expect(voice.page.get_by_role("searchbox")).to_have_value("kran")
+    Console(voice.page).open_page("Voice")
+    expect(voice.page.get_by_text("Talk key or pedal: F8")).to_be_visible()

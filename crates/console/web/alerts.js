@@ -32,10 +32,32 @@ const dismissedIds = new Set();
 /** @param {string} id Acknowledging it includes the sender's earlier alerts. */
 function createAcknowledgeButton(id) {
   const button = createButton("Acknowledge", () => postJson("/v1/alerts/acknowledge", { id }));
+  // It is the page's first tab stop.
+  Object.assign(button, {
+    tabIndex: 1,
+    className: "acknowledge",
+    ariaKeyShortcuts: "A Alt+A",
+    title: "A, then Enter",
+  });
   // On a phone it appears over the end of the page, where a tap may already be aimed.
   button.disabled = matchMedia("(pointer: coarse)").matches;
   setTimeout(() => (button.disabled = false), TOUCH_REACTION_MS);
   return button;
+}
+
+/**
+ * A, or Alt+A in a text field, focuses the next Acknowledge button. A stray key must not acknowledge.
+ * @param {KeyboardEvent} event
+ */
+export function handleAcknowledgeKey(event) {
+  const isTyping = event.target instanceof Element && event.target.closest("input, select");
+  const isShortcut = event.altKey ? event.code === "KeyA" : /^a$/i.test(event.key) && !isTyping;
+  if (!isShortcut || event.ctrlKey || event.metaKey) return;
+  const scope = document.querySelector("dialog[open]:last-of-type") ?? document;
+  const buttons = [...scope.querySelectorAll(/** @type {"button"} */ (".alert:not(.departed) .acknowledge"))];
+  if (buttons.length === 0) return;
+  event.preventDefault();
+  buttons[(buttons.findIndex((button) => button === event.target) + 1) % buttons.length].focus();
 }
 
 /**

@@ -3,7 +3,7 @@
 const TOKEN_KEY = "quayvox-token";
 const END_REASON_KEY = "quayvox-end-reason";
 const LOST_VOICE_KEY = "quayvox-lost-voice";
-const REQUEST_TIMEOUT_MS = 15_000;
+export const REQUEST_TIMEOUT_MS = 15_000;
 
 export class ApiError extends Error {
   /** @param {{code: string, message: string, committed?: boolean}} body */
@@ -130,35 +130,6 @@ export const postJson = async (path, body) => {
   const headers = { "Content-Type": "application/json" };
   const response = await sendRequest(path, { method: "POST", headers, body: JSON.stringify(body) });
   return response.status === 204 ? null : response.json();
-};
-
-/** @type {(content: Blob, fileName: string) => void} */
-export const saveFile = (content, fileName) => {
-  const href = URL.createObjectURL(content);
-  Object.assign(document.createElement("a"), { href, download: fileName }).click();
-  URL.revokeObjectURL(href);
-};
-
-/**
- * The timeout applies to each chunk, so that a large file can cross a slow line.
- * @type {(path: string, fileName: string) => Promise<void>}
- */
-export const downloadFile = async (path, fileName) => {
-  const controller = new AbortController();
-  const startTimer = () => setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
-  let timer = startTimer();
-  const response = await sendRequest(path, { signal: controller.signal });
-  const watchdog = new TransformStream({
-    transform(chunk, output) {
-      clearTimeout(timer);
-      timer = startTimer();
-      output.enqueue(chunk);
-    },
-  });
-  const content = await new Response(response.body?.pipeThrough(watchdog), response).blob().catch(() => {
-    throw new ApiError({ code: "unknown", message: "The download was interrupted. Try again." });
-  });
-  saveFile(content, fileName);
 };
 
 /** @type {(token: string) => Promise<typeof session>} */

@@ -1,12 +1,13 @@
 // What needs a dispatcher, on every page. It has a pane of its own, so a new item moves nothing else.
 
 import { createEmergencyContent, listEmergencies } from "./alerts.js";
-import { describeRisk, listMembersAtRisk } from "./board/risk.js";
+import { describeRisk, dismissCrew, listMembersAtRisk } from "./board/risk.js";
 import { createBadge, createButton, createElement, createRow, formatShortTime, formatCount } from "./dom.js";
+import { dialogEvents } from "./forms.js";
 import { createValueRow, LiveList } from "./live_list.js";
 import { showOnBoard } from "./pages/board.js";
 import { describeScheduleProblem } from "./schedules.js";
-import { store, subscribeTo } from "./store.js";
+import { countOnlineMembers, store, subscribeTo } from "./store.js";
 
 /** Of cluster problems, and of schedules. One more row counts the rest. */
 const MAX_LINK_COUNT = 2;
@@ -15,7 +16,7 @@ const MAX_MEMBER_COUNT = 3;
 const OMITTED_PROBLEMS = new Set(["changes_refused", "site_unreachable", "schedule_suspended"]);
 
 /** @typedef {import("./store.js").User} User */
-/** @typedef {{key: string, tone: string, text: string, href?: string, channelName?: string, lines?: string[]}} Notice */
+/** @typedef {{key: string, tone: string, text: string, href?: string, channelName?: string, lines?: string[], lostChannelId?: number}} Notice */
 
 /** @type {(user: User) => number} */
 const getFaultTime = (user) => store.faultTimes.get(user.id) ?? 0;
@@ -50,6 +51,7 @@ function listCrewNotices() {
       channelName: channel.name,
       text: `${channel.name} is at risk`,
       lines,
+      lostChannelId: countOnlineMembers(channel) === 0 ? channel.id : undefined,
     };
   });
 }
@@ -80,14 +82,39 @@ const truncateNotices = (notices, noun) => {
   return omitted.length ? [...notices.slice(0, MAX_LINK_COUNT), summary] : notices;
 };
 
-/** @type {(notice: Notice, row: HTMLElement) => HTMLElement[]} */
-const createNoticeContent = ({ tone, text, href, channelName = "", lines = [] }, row) => {
+/** @type {(notice: Notice, row: HTMLElement) => import("./dom.js").Child[]} */
+const createNoticeContent = ({ tone, text, href, channelName = "", lines = [], lostChannelId = 0 }, row) => {
+  const lostChannel = store.channels.get(lostChannelId);
   row.className = `banner ${tone}`;
   return [
     href ? createElement("a", { href }, text) : createButton(text, () => showOnBoard(channelName), "link"),
     ...lines.map((line) => createElement("p", {}, line)),
+    lostChannel &&
+      createRow(
+        "Nobody is online.",
+        createButton("Dismiss", () => dismissCrew([...lostChannel.members]), "link"),
+      ),
   ];
 };
+
+/**
+ * A modal dialog covers the pane and makes it inert, so the topmost one repeats the open emergencies.
+ * @param {AbortSignal} signal
+ */
+function showEmergenciesInDialogs(signal) {
+  /** @type {LiveList<import("./alerts.js").Emergency>} */
+  const list = new LiveList(createElement("div", "alerts"), {
+    getKey: (item) => item.key,
+    createRow: () => createValueRow(createElement("div", {}), createEmergencyContent),
+  });
+  function renderEmergencies() {
+    const dialog = document.querySelector("dialog[open]:last-of-type");
+    if (dialog && list.element.parentElement !== dialog) dialog.prepend(list.element);
+    list.renderItems(dialog ? listEmergencies().filter(({ isOpen }) => isOpen) : []);
+  }
+  dialogEvents.addEventListener("change", renderEmergencies, { signal });
+  subscribeTo("alerts", renderEmergencies, signal);
+}
 
 /**
  * @param {HTMLElement} connectionBanner
@@ -151,5 +178,6 @@ export function createAttentionPane(connectionBanner, signal) {
   subscribeTo("alerts", renderNotices, signal);
   subscribeTo("schedules", renderNotices, signal);
   renderNotices();
+  showEmergenciesInDialogs(signal);
   return pane;
 }

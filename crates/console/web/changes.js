@@ -9,8 +9,13 @@ import {
   formatShortTime,
   formatCount,
   formatError,
+  hideFailureToast,
+  isInView,
+  showFailureToast,
+  showToast,
 } from "./dom.js";
-import { createNameList, replaceDialogs, showConfirmation, showDialog } from "./forms.js";
+import { downloadList } from "./downloads.js";
+import { Cancellation, createNameList, replaceDialogs, showConfirmation, showDialog } from "./forms.js";
 import { createValueRow, LiveList } from "./live_list.js";
 import { store, subscribeTo } from "./store.js";
 
@@ -36,6 +41,7 @@ const STATE_TONES = {
  * @typedef {object} ChangeDescription
  * @property {string} summary
  * @property {string[]} [names] The affected users, if `summary` only counts them.
+ * @property {string[]} [remainingNames] The members of a moved crew who stay behind.
  * @property {boolean} [isPermanent] It cannot be undone.
  * @property {number} [revertedVersion] The version that it undoes.
  * @property {{path: string, body: object}} [request] Absent for a roster or a badge, which is not stored.
@@ -55,12 +61,14 @@ const STATE_TONES = {
  */
 /** @typedef {ChangeDescription & Progress} Entry */
 /** @typedef {(options: {key: string, confirmed?: boolean}) => Promise<any>} SendChange */
-/** @typedef {{isAcknowledged: boolean, rejection?: ApiError}} Outcome No rejection follows a cancellation or an unknown outcome. */
+/** @typedef {{isAcknowledged: boolean, rejection?: ApiError | Cancellation}} Outcome No rejection follows an unknown outcome. */
 
 /** @type {Entry[]} Newest first. */
 let entries = [];
 /** @type {WeakMap<Entry, {sendChange?: SendChange, conflictButton?: HTMLElement}>} What a reload loses. */
 const callbacks = new WeakMap();
+/** @type {WeakMap<Entry, HTMLElement>} */
+const stateBadges = new WeakMap();
 const getStorageKey = () => `quayvox-changes-1:${session.name}`;
 
 /** Returns the JSON of as many entries as fit a link. Those that are in effect are omitted first. */
@@ -101,16 +109,19 @@ const findSender = (entry) => {
 /** @param {{entry: Entry, isUndoable: boolean}} item */
 function createEntryContent({ entry, isUndoable }) {
   const { summary, names, time, state, detail, version, skippedNames, laggingNames } = entry;
+  const badge = createBadge(state, STATE_TONES[state] ?? "danger");
+  stateBadges.set(entry, badge);
   return [
     createElement("p", {}, createElement("time", "secondary", formatShortTime(time)), summary),
     names && createNameList(names),
     createRow(
-      createBadge(state, STATE_TONES[state] ?? "danger"),
+      badge,
       version !== undefined && createElement("span", "secondary", `Version ${version}`),
       isUndoable && createButton("Undo", () => undoEntry(entry)),
       state === "Outcome unknown" && findSender(entry) && createButton("Retry", () => sendAttempt(entry)),
       state === "Conflict" && callbacks.get(entry)?.conflictButton,
     ),
+    entry.remainingNames && createNameList(entry.remainingNames, "Not moved: "),
     skippedNames && createNameList(skippedNames, "Applied except for "),
     laggingNames && createNameList(laggingNames, "Waiting for "),
     createElement("p", "secondary", detail),
@@ -129,10 +140,25 @@ function renderEntries() {
   }
 }
 
+/**
+ * Shows the new state of `entry` as a toast, unless its row shows it: on a phone, or in a scrolled pane.
+ * @param {Entry} entry
+ */
+function announceState(entry) {
+  const { state, summary, detail = "" } = entry;
+  const [badge, pane] = [stateBadges.get(entry), list.element.closest("section")];
+  if (state === "Sending" || !pane?.isConnected || (badge && isInView(badge, pane))) return;
+  const isFailure = !(state in STATE_TONES) || state === "Outcome unknown";
+  if (isFailure) showFailureToast(`${state}: ${summary}. ${detail}`);
+  else showToast(`${state}: ${summary}`);
+}
+
 /** @type {(entry: Entry, progress: Partial<Progress>) => void} */
 const updateEntry = (entry, progress) => {
+  const previousState = entry.state;
   Object.assign(entry, { detail: undefined, laggingNames: undefined }, progress);
   renderEntries();
+  if (entry.state !== previousState) announceState(entry);
 };
 
 /** Restores this tab's changes from before a reload. */
@@ -153,7 +179,13 @@ export function createChangePane() {
   subscribeTo("status", renderList);
   subscribeTo("routes", withdrawConflictingUndos);
   const heading = createElement("div", "pane-heading", createElement("h2", {}, "Your changes"));
-  return createElement("section", { className: "history", ariaLabel: "Your changes" }, heading, list.element);
+  return createElement(
+    "section",
+    { className: "history", ariaLabel: "Your changes" },
+    heading,
+    downloadList,
+    list.element,
+  );
 }
 
 /**
@@ -174,10 +206,12 @@ export const submitChange = (description, operations, baseVersion, badges = []) 
 
 /**
  * A duplicate badge has the code `conflict` too, although the dialog's values are current.
- * @type {(error: ApiError) => boolean}
+ * @type {(error: Error) => boolean}
  */
-const isVersionConflict = ({ code, message }) =>
-  code === "conflict" && !/the badge for ".*" already belongs to "/.test(message);
+const isVersionConflict = (error) =>
+  error instanceof ApiError &&
+  error.code === "conflict" &&
+  !/the badge for ".*" already belongs to "/.test(error.message);
 
 /**
  * Returns a function that submits a dialog's change, and throws if that is rejected, so that the dialog
@@ -189,12 +223,16 @@ const isVersionConflict = ({ code, message }) =>
 export const createDialogSubmitter =
   (baseVersion, reopenDialog) => async (description, operations, badges) => {
     const { rejection } = await submitChange(description, operations, baseVersion, badges);
-    if (rejection && isVersionConflict(rejection) && reopenDialog)
-      await replaceDialogs(
-        reopenDialog,
-        `${formatError(rejection)}. Nothing was saved; these are the current values.`,
-      );
-    if (rejection) throw rejection;
+    if (!rejection) return;
+    // The dialog shows it.
+    hideFailureToast();
+    if (isVersionConflict(rejection) && reopenDialog) {
+      const cause = `${formatError(rejection)}. Nothing was saved`;
+      const text = `${cause}. These are the current values, with your edits where they do not clash.`;
+      if (!(await replaceDialogs(reopenDialog, text)))
+        showFailureToast(`Conflict: ${description.summary}. ${cause}.`);
+    }
+    throw rejection;
   };
 
 /**
@@ -292,7 +330,7 @@ async function sendAttempt(entry, mayHaveApplied = entry.state === "Outcome unkn
       state: FAILURE_STATES[error.code] ?? "Not applied",
       detail: `Nothing was changed. ${message}`,
     });
-    return { isAcknowledged: false, rejection: needsConfirmation ? undefined : error };
+    return { isAcknowledged: false, rejection: needsConfirmation ? new Cancellation() : error };
   }
 }
 

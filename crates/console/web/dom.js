@@ -88,12 +88,57 @@ export const createTable = (headings, rows, emptyText) => {
   return createElement("div", "table", createElement("table", {}, createHeadingRow(headings), body));
 };
 
+/** @param {HTMLElement} toast */
+const attachToast = (toast) =>
+  (document.querySelector("dialog[open]:last-of-type") ?? document.body).append(toast);
+
 /** @param {string} text */
 export function showToast(text) {
   const toast = createElement("p", { className: "toast", ariaLive: "assertive" }, text);
-  document.querySelector(".toast")?.remove();
-  (document.querySelector("dialog[open]:last-of-type") ?? document.body).append(toast);
+  document.querySelector(".toast:not(.failure)")?.remove();
+  attachToast(toast);
   setTimeout(() => toast.remove(), TOAST_DURATION_MS);
+}
+
+export const hideFailureToast = () => document.querySelector(".toast.failure")?.remove();
+
+/**
+ * It stays until it is dismissed.
+ * @param {string} text
+ */
+export function showFailureToast(text) {
+  hideFailureToast();
+  const children = [
+    createElement("p", { ariaLive: "assertive" }, text),
+    createButton("OK", hideFailureToast),
+  ];
+  attachToast(createElement("div", "toast failure", ...children));
+}
+
+/**
+ * Returns whether all of `element` is visible in `pane`, below its sticky heading.
+ * @param {Element} element
+ * @param {Element} pane
+ */
+export function isInView(element, pane) {
+  const [bounds, paneBounds] = [element, pane].map((item) => item.getBoundingClientRect());
+  const headingBottom = pane.querySelector(".pane-heading")?.getBoundingClientRect().bottom ?? 0;
+  const [top, bottom] = [Math.max(paneBounds.top, headingBottom), Math.min(paneBounds.bottom, innerHeight)];
+  return bounds.height > 0 && top <= bounds.top && bounds.bottom <= bottom;
+}
+
+/**
+ * Runs `update`. If that moves or rebuilds the focused control of `parent`, focuses it or the one with its label.
+ * @param {Element} parent
+ * @param {() => void} update
+ */
+export function preserveFocus(parent, update) {
+  const focused = parent.contains(document.activeElement) ? document.activeElement : null;
+  update();
+  if (!(focused instanceof HTMLElement) || document.activeElement === focused) return;
+  const controls = [...parent.querySelectorAll(/** @type {"button"} */ ("button, a"))];
+  const successor = controls.find((control) => control.textContent === focused.textContent);
+  (focused.isConnected ? focused : successor)?.focus({ preventScroll: true });
 }
 
 /**
@@ -157,7 +202,9 @@ export const setText = (element, text) => {
 export const reconcileChildren = (parent, children) => {
   const kept = new Set(/** @type {Element[]} */ (children));
   [...parent.children].filter((child) => !kept.has(child)).forEach((child) => child.remove());
-  children.forEach((child, index) => {
-    if (parent.children[index] !== child) parent.insertBefore(child, parent.children[index] ?? null);
-  });
+  preserveFocus(parent, () =>
+    children.forEach((child, index) => {
+      if (parent.children[index] !== child) parent.insertBefore(child, parent.children[index] ?? null);
+    }),
+  );
 };

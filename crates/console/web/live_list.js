@@ -1,7 +1,7 @@
 // Lists that change while they are shown. A row's content is always current, but its position is kept
 // while the pointer aims at its pane.
 
-import { createElement, createHeadingRow, reconcileChildren } from "./dom.js";
+import { createElement, createHeadingRow, preserveFocus, reconcileChildren } from "./dom.js";
 import { findAnchor, recordMove } from "./pointer.js";
 
 const RETRY_INTERVAL_MS = 250;
@@ -130,7 +130,8 @@ export function createValueRow(element, createChildren) {
     // A row that shrinks would move the rows below it. A table row's height is a minimum.
     const property = element instanceof HTMLTableRowElement ? "height" : "minHeight";
     element.style[property] = findAnchor(element) ? `${element.getBoundingClientRect().height}px` : "";
-    element.replaceChildren(...createChildren(item, element).map((child) => child || ""));
+    const children = createChildren(item, element).map((child) => child || "");
+    preserveFocus(element, () => element.replaceChildren(...children));
   }
   return { element, renderItem };
 }

@@ -1,6 +1,6 @@
 // Sign-in, the page frame, and navigation.
 
-import { startAlertTone } from "./alerts.js";
+import { handleAcknowledgeKey, startAlertTone } from "./alerts.js";
 import {
   ApiError,
   canChange,
@@ -17,7 +17,7 @@ import { createAttentionPane } from "./attention.js";
 import { confirmLastUndo, createChangePane } from "./changes.js";
 import { createConnectionState } from "./connection.js";
 import { createButton, createElement, createField, createPanel, formatError, showToast } from "./dom.js";
-import { createForm, showConfirmation, showMessage } from "./forms.js";
+import { Cancellation, createForm, showConfirmation, showMessage } from "./forms.js";
 import { createAccessPage } from "./pages/access.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createBoardPage } from "./pages/board.js";
@@ -158,6 +158,7 @@ async function startSession(token) {
   // A version of the previous lineage is no precondition in the new one.
   subscribeTo("lineage", () => rebuildFrame("The routes were restored from a backup."));
   document.addEventListener("keydown", handleUndoKey);
+  document.addEventListener("keydown", handleAcknowledgeKey);
   holdPageLock();
   followStream();
   schedulePoller.refreshData();
@@ -177,6 +178,7 @@ async function endSession() {
 }
 
 window.onunhandledrejection = (event) => {
+  if (event.reason instanceof Cancellation) return event.preventDefault();
   const code = event.reason instanceof ApiError ? event.reason.code : "";
   showMessage(code && code !== "unknown" ? "Request refused" : "Request failed", formatError(event.reason));
   if (code) event.preventDefault();

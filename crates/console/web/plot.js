@@ -29,9 +29,9 @@ const describeSample = ({ time, on_time_percent, frame_count }) =>
 
 /**
  * Returns the plot, and a caption for the sample nearest to the pointer, or else the newest.
- * @param {{samples: Sample[], gaps: Period[], intervalMs: number, windowMs: number, endMs: number}} data
+ * @param {{samples: Sample[], gaps: Period[], outages: Period[], intervalMs: number, windowMs: number, endMs: number}} data
  */
-export function createPlot({ samples, gaps, intervalMs, windowMs, endMs }) {
+export function createPlot({ samples, gaps, outages, intervalMs, windowMs, endMs }) {
   /** @type {(time: number) => number} */
   const computeX = (time) => Math.max(LEFT, RIGHT - ((RIGHT - LEFT) * Math.max(0, endMs - time)) / windowMs);
   const times = samples.map((sample) => Date.parse(sample.time));
@@ -39,9 +39,15 @@ export function createPlot({ samples, gaps, intervalMs, windowMs, endMs }) {
     const point = `${computeX(times[index])},${computeY(sample.on_time_percent)}`;
     return times[index] - times[index - 1] <= intervalMs ? `L${point}` : `M${point}h0`;
   });
-  const shapes = gaps.map(({ from, until }) => {
-    const [left, right] = [from, until].map((time) => computeX(Date.parse(time)));
-    return createShape("rect", { x: left, y: TOP, width: right - left, height: BOTTOM - TOP });
+  const shapes = [...gaps, ...outages].map((period) => {
+    const [left, right] = [period.from, period.until].map((time) => computeX(Date.parse(time)));
+    return createShape("rect", {
+      x: left,
+      y: TOP,
+      width: Math.max(1, right - left),
+      height: BOTTOM - TOP,
+      class: outages.includes(period) ? "outage" : "",
+    });
   });
   for (const percent of AXIS_PERCENTS) {
     const y = computeY(percent);

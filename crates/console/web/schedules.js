@@ -65,14 +65,20 @@ export function describeScheduleProblem({ at, description, actor, state, held_ba
 
 /** @param {Schedule} schedule */
 function createActions({ id, description, actor, sites, state, held_back_descriptions }) {
-  /** @type {(label: string, result: string) => HTMLElement} */
-  const createAction = (label, result) =>
+  /** @type {(label: string, result: string, confirmAction?: () => Promise<boolean>) => HTMLElement} */
+  const createAction = (label, result, confirmAction) =>
     createButton(label, async () => {
+      if (confirmAction && !(await confirmAction())) return;
       await postJson(`/v1/schedules/${label.toLowerCase()}`, { id }).finally(() =>
         schedulePoller.refreshData(),
       );
       showToast(`${result}: ${description}`);
     });
+  function confirmDismissal() {
+    const text = createElement("p", {}, "These safety-critical moves have not been made, and will not be:");
+    const fields = [text, createLineList(held_back_descriptions)];
+    return showDialog(`Dismiss ${description}`, fields, "Discard moves", () => {});
+  }
   async function applyHeldBack() {
     const request = { path: "/v1/schedules/confirm", body: { id, base_version: store.version } };
     const fields = [createLineList(held_back_descriptions)];
@@ -90,7 +96,7 @@ function createActions({ id, description, actor, sites, state, held_back_descrip
     state === "suspended" && createAction("Keep", "Kept, in your name"),
     ["pending", "suspended"].includes(state)
       ? createAction("Cancel", "Cancelled")
-      : createAction("Dismiss", "Dismissed"),
+      : createAction("Dismiss", "Dismissed", held_back_descriptions.length ? confirmDismissal : undefined),
   ];
   const isAuthor = canChange() && [session.name, `token:${session.name}`].includes(actor);
   const isPermitted = isAuthor || (sites.length ? sites : [""]).every(canChangeSite);

@@ -25,6 +25,8 @@ export const store = {
   presence: /** @type {Map<number, Presence>} */ (new Map()),
   /** By user: when they went offline, or this page saw them lose a device or get a poor link. */
   faultTimes: /** @type {Map<number, number>} */ (new Map()),
+  /** Offline members of safety-critical channels whose headset did not power off in order. */
+  lostUsers: /** @type {Set<number>} */ (new Set()),
   /** By browser user: the last known talk channel. */
   browserChannels: /** @type {Map<number, number>} */ (new Map()),
   alerts: /** @type {import("./alerts.js").Alert[]} */ ([]),
@@ -128,11 +130,11 @@ function removeUser(id) {
 /** @param {any} message A `BoardMessage` of the OpenAPI document. */
 export function applyMessage(message) {
   const isFirst = !store.isLive;
+  // An id keeps its object, also across a reconnection, so a selection or a dialog follows a rename.
+  const { users: knownUsers, channels: knownChannels } = store;
   if (isFirst) {
-    [store.users, store.channels, store.presence, store.faultTimes, unassigned.members].forEach((table) =>
-      table.clear(),
-    );
-    store.alerts = [];
+    [store.presence, store.faultTimes, unassigned.members].forEach((table) => table.clear());
+    Object.assign(store, { users: new Map(), channels: new Map(), alerts: [] });
   }
   const { version, sites = store.sites, alerts = store.alerts, status = store.status } = message;
   const hasRouteChange = isFirst || version !== store.version || message.users;
@@ -144,7 +146,7 @@ export function applyMessage(message) {
   store.newestVersion = Math.max(isNewLineage ? 0 : store.newestVersion, version, ...versions);
   for (const [id, name, site, flags, patches] of message.channels ?? []) {
     const members = store.channels.get(id)?.members ?? new Set();
-    store.channels.set(id, {
+    const channel = Object.assign(knownChannels.get(id) ?? {}, {
       id,
       name,
       searchText: toSearchText(name),
@@ -156,10 +158,10 @@ export function applyMessage(message) {
       patches: patches ?? [],
       members,
     });
+    store.channels.set(id, channel);
   }
   for (const [id, name, site, flags, channels, listenOnly, details] of message.users ?? []) {
-    // The object is reused, so that the user's rows keep the keyboard focus.
-    const previous = store.users.get(id) ?? {};
+    const previous = knownUsers.get(id) ?? {};
     removeUser(id);
     const user = Object.assign(previous, {
       id,
@@ -177,6 +179,7 @@ export function applyMessage(message) {
     listChannels(user).forEach((channel) => channel.members.add(user));
   }
   if (isFirst || message.browser_channels) store.browserChannels = new Map(message.browser_channels);
+  if (message.lost_users) store.lostUsers = new Set(message.lost_users);
   for (const id of message.removed_users ?? []) removeUser(id);
   for (const id of message.removed_channels ?? []) store.channels.delete(id);
   for (const id of message.offline_users ?? []) {

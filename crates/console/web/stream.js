@@ -15,6 +15,12 @@ const MIN_LIMITED_PROBE_COUNT = 4;
 
 /** @type {Set<string>} The origins that accepted changes when they were last probed. */
 const readyOrigins = new Set();
+/**
+ * Whether each origin answered its last probe. It lacks one that has only ever failed at once, as one
+ * does whose certificate the browser does not trust.
+ * @type {Map<string, boolean>}
+ */
+const probeResults = new Map();
 
 /** Returns the control nodes other than the connected one, the healthy ones first. */
 const listOtherControlNodes = () =>
@@ -27,9 +33,27 @@ const listOtherControlNodes = () =>
       origin: new URL(`https://${api_address}`).origin,
     }));
 
-/** A probe also fails if the browser does not trust the node's certificate, so a healthy node counts. */
+/** A node's last known health counts unless a probe contradicts it. */
 export const listUsableControlNodes = () =>
-  listOtherControlNodes().filter(({ health, origin }) => health === "healthy" || readyOrigins.has(origin));
+  listOtherControlNodes().filter(
+    ({ health, origin }) =>
+      (health === "healthy" && probeResults.get(origin) !== false) || readyOrigins.has(origin),
+  );
+
+/** @param {string} origin */
+async function probeNode(origin) {
+  const signal = AbortSignal.timeout(STREAM_TIMEOUT_MS);
+  /** @type {ClusterStatus | null} */
+  const status = await sendRequest(`${origin}/v1/status`, { signal })
+    .then((response) => response.json())
+    .catch(() => null);
+  if (status || signal.aborted || probeResults.has(origin)) probeResults.set(origin, !!status);
+  if (status?.has_majority) readyOrigins.add(origin);
+  else readyOrigins.delete(origin);
+  return status;
+}
+
+const probeOtherNodes = () => Promise.all(listOtherControlNodes().map(({ origin }) => probeNode(origin)));
 
 /**
  * Returns what the node of `status` lacks: a majority, and each site whose relays it does not reach.
@@ -48,13 +72,7 @@ const listLimitations = ({ problems }) =>
  */
 function findBetterOrigin(limitations) {
   const probes = listOtherControlNodes().map(async ({ origin }) => {
-    const signal = AbortSignal.timeout(STREAM_TIMEOUT_MS);
-    /** @type {ClusterStatus | null} */
-    const status = await sendRequest(`${origin}/v1/status`, { signal })
-      .then((response) => response.json())
-      .catch(() => null);
-    if (status?.has_majority) readyOrigins.add(origin);
-    else readyOrigins.delete(origin);
+    const status = await probeNode(origin);
     const remaining = status ? listLimitations(status) : limitations;
     if (remaining.length < limitations.length && remaining.every((item) => limitations.includes(item)))
       return origin;
@@ -91,7 +109,9 @@ async function readStream(origin) {
       const lines = chunk.split("\n");
       lines[0] = partialLine + lines[0];
       partialLine = lines.pop() ?? "";
+      const wasLive = store.isLive;
       lines.forEach((line) => applyMessage(JSON.parse(line)));
+      if (store.isLive && !wasLive) probeOtherNodes();
       cancelWatchdog = startWatchdog();
     }
   } catch (error) {
@@ -114,6 +134,7 @@ export async function followStream() {
     store.isLive = false;
     readyOrigins.clear();
     publishUpdate("status");
+    probeOtherNodes().then(() => store.isLive || publishUpdate("status"));
     if (!betterOrigin) await new Promise((resolve) => startTimeout(() => resolve(null), RECONNECT_DELAY_MS));
   }
 }

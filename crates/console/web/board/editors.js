@@ -16,6 +16,7 @@ import { createNameList, showDialog, showMessage, showSecret } from "../forms.js
 import { foldCase, getSiteName, store } from "../store.js";
 
 /** @typedef {ReturnType<typeof createDialogSubmitter>} Submitter */
+/** @typedef {{headsets: number[], has_badge: boolean}} UserDetails */
 
 /**
  * Returns the entries of `values` that differ from `previous`, or null if there is none.
@@ -81,6 +82,12 @@ export function showChannelDialog(channel) {
     const current = channel && store.channels.get(channel.id);
     return current && showChannelDialog(current);
   });
+  // The store updates `channel` in place.
+  const previous = channel && {
+    ...channel,
+    site: getSiteName(channel),
+    safety_critical: channel.safetyCritical,
+  };
   const fields = [
     ...createCommonFields(channel),
     createCheckbox("Priority: lowers other audio", "priority", channel?.priority),
@@ -104,7 +111,7 @@ export function showChannelDialog(channel) {
     fields,
     "Save",
     ({ name, site, priority, safety, evacuation, recorded }) => {
-      if (evacuation && channel?.priority && !priority)
+      if (evacuation && previous?.priority && !priority)
         throw new Error(
           "An evacuation channel always has priority. Untick Evacuation too, or keep Priority.",
         );
@@ -116,9 +123,8 @@ export function showChannelDialog(channel) {
         evacuation: !!evacuation,
         ...(session.role === "admin" && { recorded: !!recorded }),
       };
-      if (!channel)
+      if (!channel || !previous)
         return submitAddition({ summary: `Add channel ${name}` }, [{ op: "add_channel", ...values }]);
-      const previous = { ...channel, site: getSiteName(channel), safety_critical: channel.safetyCritical };
       const edited = selectEditedValues(values, previous);
       const operation = { op: "update_channel", channel: channel.name, ...edited };
       return edited && submitFromDialog({ summary: `Edit channel ${name}` }, [operation]);
@@ -149,14 +155,23 @@ export async function showUserDialog(user) {
   // The store updates `user` in place.
   const previous = user && { ...user, site: getSiteName(user), number: user.details.number ?? "" };
   const shown = user && { ...user, name: getPlainName(user) };
+  /** @type {UserDetails | undefined} */
+  const details = user && (await getJson("/v1/user", { name: user.name, stale: true }));
+  const device = user?.details.device;
   const fields = [
     ...createCommonFields(shown),
     createField("Employee number", "number", { value: previous?.number ?? "" }),
     createField(user ? "New badge" : "Badge", "badge", { type: "password", autocomplete: "new-password" }),
-    user && createCheckbox("Block the present badge", "blocksBadge"),
-    user?.details.device && createElement("p", {}, `Signed in on ${user.details.device}.`),
+    details && createElement("p", "secondary", details.has_badge ? "Has a badge." : "Has no badge."),
+    details?.has_badge && createCheckbox("Block the present badge", "blocksBadge"),
+    device &&
+      createElement(
+        "p",
+        "banner",
+        `Signed in on ${device}, and stays so if the badge is blocked or replaced. Sign out on the Devices page.`,
+      ),
     createCheckbox("Receives the site's emergency alerts", "dispatcher", user?.dispatcher),
-    ...(user ? await createUserActions(user, submitFromDialog) : []),
+    ...(user && details ? createUserActions(user, details, submitFromDialog) : []),
   ];
   showDialog(
     user ? "Edit user" : "Add user",
@@ -184,11 +199,10 @@ export async function showUserDialog(user) {
 
 /**
  * @param {import("../store.js").User} user
+ * @param {UserDetails} details
  * @param {Submitter} submitFromDialog
  */
-async function createUserActions({ id, name: user }, submitFromDialog) {
-  /** @type {{headsets: number[], has_badge: boolean}} */
-  const { headsets, has_badge } = await getJson("/v1/user", { name: user, stale: true });
+function createUserActions({ id, name: user }, { headsets, has_badge }, submitFromDialog) {
   const rows = headsets.map((headset) => [
     String(headset),
     createRemovalButton(submitFromDialog, {

@@ -92,7 +92,7 @@ export function selectLeaving(memberships, data) {
 }
 
 /**
- * Returns the crew members that a search or a filter has left out of `memberships`.
+ * Returns the crew members that `memberships` lacks: a filter hid them, or they have joined since.
  * @param {Membership[]} memberships
  */
 export function listUnselectedNames(memberships) {
@@ -113,6 +113,21 @@ const hasCrew = ({ channels, listenOnly }) =>
 const hasSpeakRight = ({ user, channel }) => !user.listenOnly.includes(channel.id);
 
 /**
+ * Returns the memberships whose user has no crew to leave, and so joins in a move.
+ * @type {(memberships: Membership[]) => Membership[]}
+ */
+const selectJoining = (memberships) => memberships.filter(({ user }) => !hasCrew(user) && !user.isBrowser);
+
+/**
+ * Returns the memberships of the users whom a move affects.
+ * @type {typeof selectLeaving}
+ */
+export const selectMoving = (memberships, data) => [
+  ...selectLeaving(memberships, data),
+  ...selectJoining(memberships),
+];
+
+/**
  * Each user enters `to` once, from a source with a speak right if there is one, since a move carries it along.
  * @param {Membership[]} memberships
  * @param {Membership[]} leaving Those of `memberships` that end.
@@ -127,7 +142,7 @@ export function planMove(memberships, leaving, to) {
         Number(hasSpeakRight(right)) - Number(hasSpeakRight(left)) ||
         Number(isRetainedByDefault(left)) - Number(isRetainedByDefault(right)),
     );
-  const joining = memberships.filter(({ user }) => !hasCrew(user) && !user.isBrowser);
+  const joining = selectJoining(memberships);
   return [...sources, ...joining.map(({ user }) => ({ user, channel: unassigned }))].flatMap(
     ({ user, channel }) => {
       const isMoved = movedIds.has(user.id);

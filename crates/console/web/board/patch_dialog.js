@@ -2,7 +2,7 @@
 
 import { createDialogSubmitter } from "../changes.js";
 import { createButton, createElement, createRow } from "../dom.js";
-import { showConfirmation, showDialog } from "../forms.js";
+import { requireConfirmation, showConfirmation, showDialog } from "../forms.js";
 import { store } from "../store.js";
 import { ChannelPicker } from "./channel_picker.js";
 
@@ -70,7 +70,7 @@ export function showPatchDialog(channel) {
     const other = picker.getChannel();
     const { names, description } = describeNewPatch(channel, other);
     const text = `This extends a patch. All of these will hear each other: ${[channel.name, ...names].join(", ")}.`;
-    if (names.length > 1 && !(await showConfirmation(description.summary, text, "Patch all"))) return;
+    if (names.length > 1) await requireConfirmation(showConfirmation(description.summary, text, "Patch all"));
     // It is a conflict if a named channel has left its patch meanwhile.
     return submitFromDialog(description, [{ op: "add_patch", channels: [channel.name, ...names] }]);
   });

@@ -3,8 +3,8 @@
 import { canChange, session } from "../api.js";
 import { createDialogSubmitter, submitChange } from "../changes.js";
 import { createButton, createCheckbox, createElement, createRow, showToast } from "../dom.js";
-import { createNameList, MAX_NAME_COUNT, showDialog } from "../forms.js";
-import { canChangeEntity, canChangeMembers, store, unassigned } from "../store.js";
+import { createNameList, MAX_NAME_COUNT, requireConfirmation, setDialogTitle, showDialog } from "../forms.js";
+import { canChangeEntity, canChangeMembers, store, subscribeTo, unassigned } from "../store.js";
 import { ChannelPicker } from "./channel_picker.js";
 import { showUserDialog } from "./editors.js";
 import {
@@ -19,6 +19,7 @@ import {
   needsSource,
   planMove,
   selectLeaving,
+  selectMoving,
 } from "./memberships.js";
 
 /** @typedef {import("./memberships.js").Membership} Membership */
@@ -181,7 +182,7 @@ export class Selection {
 
   /**
    * After a conflict, the selection is repeated at the current version, without each user who has lost a
-   * selected membership.
+   * selected membership. If that leaves nobody, it has the same users in their current channels.
    * @param {() => void} reopenDialog
    * @param {(membership: Membership) => boolean} needsDialog
    */
@@ -195,11 +196,17 @@ export class Selection {
         departedUserIds.add(old.user.id);
         return [];
       });
-      const current = remaining.filter(({ user }) => !departedUserIds.has(user.id));
-      if (!current.some(needsDialog)) return;
+      const staying = remaining.filter(({ user }) => !departedUserIds.has(user.id));
+      const current = staying.length
+        ? staying
+        : [...store.sortedChannels, unassigned].flatMap((channel) =>
+            [...channel.members]
+              .filter(({ id }) => departedUserIds.has(id))
+              .map((user) => ({ user, channel })),
+          );
       this.clearAll();
       this.toggleAll(current);
-      reopenDialog();
+      if ([...this.memberships.values()].some(needsDialog)) reopenDialog();
     });
   }
 
@@ -208,20 +215,17 @@ export class Selection {
     const picker = new ChannelPicker();
     const submitFromDialog = this.#createSubmitter(() => this.#chooseChannel(verb));
     const memberships = [...this.memberships.values()];
-    const { summary, names } = describeChange(verb, memberships);
+    const [affected, unselected] = [createElement("div", {}), createElement("div", {})];
     const fields = [
       ...picker.fields,
-      names && createNameList(names, "This affects ", Infinity),
+      affected,
       ...(verb === "Join"
         ? [createCheckbox("Listen only", "listenOnly")]
-        : [
-            ...createSourceFields(memberships),
-            createNameList(listUnselectedNames(memberships), "Not moved: "),
-          ]),
+        : [...createSourceFields(memberships), unselected]),
     ];
-    showDialog(summary, fields, verb, async ({ listenOnly }, data) => {
+    const closing = showDialog(verb, fields, verb, async ({ listenOnly }, data) => {
       const to = picker.getChannel();
-      if (verb === "Join" && !(await confirmRightChanges(memberships, to, !!listenOnly))) return;
+      if (verb === "Join") await requireConfirmation(confirmRightChanges(memberships, to, !!listenOnly));
       const operations =
         verb === "Move"
           ? planMove(memberships, selectLeaving(memberships, data), to)
@@ -235,9 +239,23 @@ export class Selection {
       const changed = memberships.filter(({ user }) => changedNames.has(user.name));
       if (needsSource(memberships, changedNames, to))
         throw new Error("Tick a channel to leave, or use Join.");
-      if (operations.length > 0)
-        await submitFromDialog(describeChange(verb, changed, ` to ${to.name}`), operations);
+      const remainingNames = verb === "Move" ? listUnselectedNames(memberships) : undefined;
+      const description = { ...describeChange(verb, changed, ` to ${to.name}`), remainingNames };
+      if (operations.length > 0) await submitFromDialog(description, operations);
       this.clearAll();
     });
+    const form = /** @type {HTMLFormElement} */ (affected.closest("form"));
+    function renderNames() {
+      const changed = verb === "Move" ? selectMoving(memberships, new FormData(form)) : memberships;
+      const { summary, names = [] } = describeChange(verb, changed.length ? changed : memberships);
+      setDialogTitle(form, summary);
+      affected.replaceChildren(createNameList(names, "This affects ", Infinity));
+      unselected.replaceChildren(createNameList(listUnselectedNames(memberships), "Not moved: ", Infinity));
+    }
+    const controller = new AbortController();
+    subscribeTo("routes", renderNames, controller.signal);
+    closing.then(() => controller.abort());
+    form.addEventListener("input", renderNames);
+    renderNames();
   }
 }

@@ -35,28 +35,30 @@ const postChange = (path, body) =>
  * @property {[string, () => unknown]} [addition] The label and handler of a button below the table.
  */
 
-/** @type {(verb: string, subject: string, path: string, body: object, consequence?: string) => HTMLElement} */
+/** @type {(verb: string, subject: string, path: string, body: object, consequence?: string | (() => Promise<string>)) => HTMLElement} */
 const createRemovalButton = (verb, subject, path, body, consequence = "It stops working at once.") =>
   createButton(
     verb,
-    () =>
-      showDialog(`${verb} ${subject}`, [createElement("p", {}, consequence)], "Confirm", () =>
+    async () => {
+      const text = typeof consequence === "string" ? consequence : await consequence();
+      await showDialog(`${verb} ${subject}`, [createElement("p", {}, text)], "Confirm", () =>
         postChange(path, body),
-      ),
+      );
+    },
     "danger",
   );
 
 /** @type {(principal: Principal, actor: string) => import("../dom.js").Child[]} */
-const createPrincipalCells = ({ name, role, sites, can_play_recordings: isGranted }, actor) => {
+const createPrincipalCells = ({ name, role, sites, can_play_recordings: isGranted, version }, actor) => {
   const verb = isGranted ? "Forbid" : "Allow";
   const text = createElement(
     "p",
     {},
-    "This covers the recordings of its sites. Each playback and export is audited.",
+    `This covers the recordings of ${sites.join(", ") || "all sites"}. Each playback and export is audited.`,
   );
   const confirmChange = () =>
     showDialog(`${verb} ${name} to play recordings`, [text], "Confirm", () =>
-      postChange("/v1/recording-rights", { name: actor, granted: !isGranted }),
+      postChange("/v1/recording-rights", { name: actor, granted: !isGranted, base_version: version }),
     );
   const right = createRow(
     isGranted ? "May play" : "No",
@@ -92,7 +94,15 @@ const LISTS = [
           `account ${account.name}`,
           "/v1/accounts/remove",
           { name: account.name, base_version: account.version },
-          "Its sessions and unused enrolment tokens end. Its scheduled changes wait on the Rosters page, to keep or cancel.",
+          async () => {
+            /** @type {Principal[]} */
+            const tokens = await getJson("/v1/tokens");
+            const names = tokens.filter(({ creator }) => creator === account.name).map(({ name }) => name);
+            return (
+              "Its sessions and unused enrolment tokens end. Its scheduled changes wait on the Rosters page, to keep or cancel. " +
+              `The accounts, headsets and API tokens that it created keep working until you revoke them. API tokens: ${names.join(", ") || "none"}.`
+            );
+          },
         ),
       ),
     ],
@@ -169,22 +179,57 @@ export const createAccessPage = (signal) =>
     );
   });
 
-/** @type {(principal?: Principal) => HTMLElement[]} */
-const createPrincipalFields = (principal) => [
-  createField("Name", "name", { required: true, value: principal?.name ?? "", readOnly: !!principal }),
-  createSelectField("Role", "role", [
-    ...new Set([principal?.role ?? "dispatcher", "dispatcher", "viewer", "admin"]),
-  ]),
-  createElement(
+/** @param {Principal} [principal] */
+function createPrincipalFields(principal) {
+  const { name = "", role = "dispatcher", sites = [] } = principal ?? {};
+  const roleField = createSelectField("Role", "role", [...new Set([role, "dispatcher", "viewer", "admin"])]);
+  /** @type {(label: string, value: string, checked: boolean) => HTMLElement} */
+  const createSiteField = (label, value, checked) =>
+    createField(label, "sites", { type: "checkbox", value, checked });
+  const fieldset = createElement(
     "fieldset",
     {},
-    createElement("legend", {}, "Limit a dispatcher to these sites (none: all sites)"),
+    createElement("legend", {}, "May change"),
+    // Another role has no site limit to keep, so becoming a dispatcher needs a choice.
+    createSiteField("All sites", "", role === "dispatcher" && sites.length === 0),
     // An account stays limited to a site that has been removed.
-    ...[...new Set([...Object.values(store.sites), ...(principal?.sites ?? [])])].map((value) =>
-      createField(value, "sites", { type: "checkbox", value, checked: !!principal?.sites.includes(value) }),
+    ...[...new Set([...Object.values(store.sites), ...sites])].map((site) =>
+      createSiteField(site, site, sites.includes(site)),
     ),
-  ),
-];
+  );
+  fieldset.oninput = ({ target }) => {
+    const [allSites, ...others] = fieldset.querySelectorAll("input");
+    (target === allSites ? others : [allSites]).forEach((input) => (input.checked = false));
+  };
+  const note = createElement(
+    "p",
+    "secondary",
+    "This role covers all sites; only a dispatcher can be limited.",
+  );
+  function renderRole() {
+    note.hidden = roleField.querySelector("select")?.value === "dispatcher";
+    fieldset.hidden = fieldset.disabled = !note.hidden;
+  }
+  roleField.oninput = renderRole;
+  renderRole();
+  return [
+    createField("Name", "name", { required: true, value: name, readOnly: !!principal }),
+    roleField,
+    fieldset,
+    note,
+  ];
+}
+
+/**
+ * Returns the site limit of a form with `createPrincipalFields`; an empty one means all sites.
+ * @param {FormData} data
+ */
+function readSites(data) {
+  const sites = data.getAll("sites");
+  if (data.get("role") === "dispatcher" && sites.length === 0)
+    throw new Error("Tick the sites that this dispatcher may change, or All sites.");
+  return sites.filter(Boolean);
+}
 
 /** @type {(label: string, required: boolean) => HTMLElement} */
 const createPasswordField = (label, required) =>
@@ -195,7 +240,7 @@ function showNewAccountDialog() {
     "Add account",
     [...createPrincipalFields(), createPasswordField("Password", true)],
     "Save",
-    (values, data) => postChange("/v1/accounts/create", { ...values, sites: data.getAll("sites") }),
+    (values, data) => postChange("/v1/accounts/create", { ...values, sites: readSites(data) }),
   );
 }
 
@@ -206,10 +251,11 @@ function showNewAccountDialog() {
 function showAccountEditor(account) {
   const fields = [...createPrincipalFields(account), createPasswordField("New password (optional)", false)];
   showDialog("Edit account", fields, "Save", async ({ name, role, password }, data) => {
-    const sites = data.getAll("sites");
+    const sites = readSites(data);
     const rights = {
       ...(role !== account.role && { role, ...(role === "dispatcher" && { sites }) }),
-      ...(String(sites.toSorted()) !== String(account.sites.toSorted()) && { sites }),
+      ...(role === "dispatcher" &&
+        String(sites.toSorted()) !== String(account.sites.toSorted()) && { sites }),
     };
     const precondition = Object.keys(rights).length > 0 && { base_version: account.version };
     if (precondition || password)
@@ -224,7 +270,7 @@ function showAccountEditor(account) {
 
 function showNewTokenDialog() {
   showDialog("Add token", createPrincipalFields(), "Save", async (values, data) => {
-    const { token } = await postChange("/v1/tokens", { ...values, sites: data.getAll("sites") });
+    const { token } = await postChange("/v1/tokens", { ...values, sites: readSites(data) });
     showSecret("New API token", "Copy it now; it cannot be shown again.", token);
   });
 }

@@ -1,6 +1,6 @@
 // The audit log, and the explanation of a route.
 
-import { appendQuery, canChange, canChangeSite, downloadFile, getJson, saveFile, session } from "../api.js";
+import { appendQuery, canChange, canChangeSite, getJson, session } from "../api.js";
 import { undoChange } from "../changes.js";
 import {
   createBadge,
@@ -16,6 +16,7 @@ import {
   getUtcOffsetS,
   TIME_ZONE,
 } from "../dom.js";
+import { downloadFile, saveFile } from "../downloads.js";
 import { createForm, createLineList, createNameField, createNameList, showDialog } from "../forms.js";
 import { LiveTable } from "../live_list.js";
 import { releaseLayout } from "../pointer.js";
@@ -122,14 +123,19 @@ function createExplanationPanel() {
   const form = createForm(fields, "Explain", async ({ talker, listener, at }) => {
     result.replaceChildren();
     const query = { talker, listener, at: toTimestamp(at), utc_offset_s: at && getUtcOffsetS(at) };
-    /** @type {{version: number, routed: boolean, reasons: string[], changes: AuditRecord[]}} */
-    const { version, routed, reasons, changes } = await getJson("/v1/explain", query);
+    /** @type {{version: number, routed: boolean, reasons: string[], changes: AuditRecord[], has_omitted_changes: boolean}} */
+    const { version, routed, reasons, changes, has_omitted_changes } = await getJson("/v1/explain", query);
     const heading = `${talker} to ${listener}, at ${formatTime(at || Date.now())} (version ${version})`;
     const changeLines = changes.map(
       (change) =>
         `Version ${change.version}, ${createTime(change.time, change.time_unknown).textContent}, ${change.actor}: ${change.summary}`,
     );
-    const text = [heading, `Times are in ${TIME_ZONE}.`, "", ...reasons, "", ...changeLines, ""].join("\r\n");
+    const note = has_omitted_changes
+      ? "Other changes are omitted. Search the audit log by name for all."
+      : "";
+    const text = [heading, `Times are in ${TIME_ZONE}.`, "", ...reasons, "", ...changeLines, note].join(
+      "\r\n",
+    );
     result.replaceChildren(
       createRow(
         routed ? createBadge("Routed", "success") : createBadge("Not routed", "danger"),
@@ -138,6 +144,7 @@ function createExplanationPanel() {
       ),
       ...reasons.map((reason) => createElement("p", {}, reason)),
       createTable(HEADINGS, changes.map(createCells), ""),
+      createElement("p", "secondary", note),
     );
   });
   return createPanel("Who hears whom", form, result);

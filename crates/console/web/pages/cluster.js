@@ -3,6 +3,7 @@
 import { getJson } from "../api.js";
 import {
   createBadge,
+  createButton,
   createElement,
   createPanel,
   createRow,
@@ -10,6 +11,7 @@ import {
   formatClockTime,
   formatCount,
 } from "../dom.js";
+import { createLineList, showDialog } from "../forms.js";
 import { createPlot } from "../plot.js";
 import { Poller } from "../poller.js";
 import { hasOutdatedRoutes, store, subscribeTo } from "../store.js";
@@ -39,7 +41,7 @@ import { hasOutdatedRoutes, store, subscribeTo } from "../store.js";
  * @property {Problem[]} problems
  */
 /** @typedef {import("../plot.js").Period} Period */
-/** @typedef {{site: string, samples: import("../plot.js").Sample[], late_periods: (Period & {on_time_percent: number})[]}} SiteQuality */
+/** @typedef {{site: string, samples: import("../plot.js").Sample[], late_periods: (Period & {on_time_percent: number})[], outages?: Period[]}} SiteQuality */
 /**
  * @typedef {object} AccessPoint
  * @property {string} bssid
@@ -54,7 +56,8 @@ import { hasOutdatedRoutes, store, subscribeTo } from "../store.js";
  */
 /** @typedef {{interval_s: number, sites: SiteQuality[], gaps: Period[], access_points: AccessPoint[]}} Quality */
 
-const MAX_PERIOD_COUNT = 3;
+/** Further periods are shown on request. */
+const MAX_PERIOD_COUNT = 6;
 /** @type {Record<string, number>} */
 const WINDOWS_S = { "Last 10 minutes": 600, "Last hour": 3600, "Last 12 hours": 43_200 };
 /** @type {Record<string, string>} */
@@ -104,11 +107,23 @@ const formatPeriod = ({ from, until }) =>
   `from ${formatClockTime(Date.parse(from))} to ${formatClockTime(Date.parse(until))}`;
 
 /**
+ * @param {string} label
+ * @param {string[]} periods Oldest first.
+ */
+function createPeriodList(label, periods) {
+  if (periods.length <= MAX_PERIOD_COUNT)
+    return createElement("p", "error", periods.length > 0 && `${label} ${periods.join(", ")}.`);
+  const text = `${label} ${periods.length} times, first ${periods[0]}, last ${periods.at(-1)}. `;
+  const showAll = () => showDialog(label, [createLineList(periods)], "Close");
+  return createElement("p", "error", text, createButton("Show all", showAll, "link"));
+}
+
+/**
  * @param {SiteQuality} siteQuality
  * @param {Quality} quality
  * @param {number} windowS
  */
-function createSiteFigure({ site, samples, late_periods }, { interval_s, gaps }, windowS) {
+function createSiteFigure({ site, samples, late_periods, outages = [] }, { interval_s, gaps }, windowS) {
   const frameCount = samples.reduce((sum, sample) => sum + sample.frame_count, 0);
   const percent =
     samples.reduce((sum, sample) => sum + sample.frame_count * sample.on_time_percent, 0) / frameCount;
@@ -119,26 +134,30 @@ function createSiteFigure({ site, samples, late_periods }, { interval_s, gaps },
     const hasRecovered = samples.some((sample) => Date.parse(sample.time) >= end);
     return `from ${formatClockTime(start)}${isTruncated ? " or earlier" : ""}${hasRecovered ? " to" : ", and still at"} ${formatClockTime(end)}`;
   }
-  const periods = late_periods
-    .slice(-MAX_PERIOD_COUNT)
-    .map((period) => `${describeLatePeriod(period)} (${period.on_time_percent.toFixed(2)}%)`);
-  const prefix = late_periods.length > periods.length ? `${late_periods.length} times, most recently ` : "";
+  const periods = late_periods.map(
+    (period) => `${describeLatePeriod(period)} (${period.on_time_percent.toFixed(2)}%)`,
+  );
+  const outageMs = outages.reduce((sum, { from, until }) => sum + Date.parse(until) - Date.parse(from), 0);
+  const outageS = Math.ceil(outageMs / 1000);
+  const duration = outageS < 120 ? `${outageS} s` : `${Math.round(outageS / 60)} min`;
   return createElement(
     "figure",
     {},
     createElement(
       "h3",
-      {},
-      `${site}: ${frameCount ? `${percent.toFixed(2)}% on time` : "no speech reported"}`,
+      outages.length ? "error" : "",
+      `${site}: ${outages.length ? `no relay for ${duration}, otherwise ` : ""}${frameCount ? `${percent.toFixed(2)}% on time` : "no speech reported"}`,
     ),
     ...createPlot({
       samples,
       gaps,
+      outages,
       intervalMs: interval_s * 1000,
       windowMs: windowS * 1000,
       endMs: Date.now(),
     }),
-    createElement("p", "error", periods.length > 0 && `Under 99% ${prefix}${periods.join(", ")}.`),
+    createPeriodList("No relay was reachable", outages.map(formatPeriod)),
+    createPeriodList("Under 99%", periods),
   );
 }
 

@@ -16,6 +16,7 @@ import {
 } from "../dom.js";
 import { showConfirmation, showDialog } from "../forms.js";
 import { LiveTable } from "../live_list.js";
+import { releaseLayout } from "../pointer.js";
 import { Poller } from "../poller.js";
 
 /**
@@ -34,7 +35,7 @@ import { Poller } from "../poller.js";
  * @property {number} version
  */
 
-const MAX_ROW_COUNT = 100;
+const PAGE_SIZE = 100;
 const LOW_BATTERY_PERCENT = 20;
 
 /**
@@ -89,10 +90,11 @@ function showNewDeviceDialog() {
 
 /** @param {AbortSignal} signal */
 export function createDevicePage(signal) {
-  let version = 0;
+  let [version, pageIndex] = [0, 0];
   const search = createElement("input", {
     type: "search",
-    placeholder: "Label or holder",
+    size: 28,
+    placeholder: "Label, site, holder or number",
     ariaLabel: "Search",
   });
   const summary = createElement("span", "secondary");
@@ -116,23 +118,45 @@ export function createDevicePage(signal) {
     ],
     "No device matches.",
   );
+  /** @param {number} index */
+  function showPage(index) {
+    pageIndex = index;
+    releaseLayout();
+    return poller.refreshData();
+  }
+  const previousButton = createButton("Previous", () => showPage(pageIndex - 1));
+  const nextButton = createButton("Next", () => showPage(pageIndex + 1));
+  const pageLabel = createElement("span", "secondary");
+  const pager = createElement(
+    "div",
+    { className: "row", hidden: true },
+    previousButton,
+    pageLabel,
+    nextButton,
+  );
   /** @param {Device[]} devices */
   function renderData(devices) {
     version = devices[0]?.version ?? version;
     const heldCount = devices.filter((device) => device.holder).length;
-    const limit = devices.length > MAX_ROW_COUNT ? `; the first ${MAX_ROW_COUNT} are shown` : "";
-    setText(summary, `${formatCount(devices.length, "device")}, ${heldCount} held${limit}`);
+    const pageCount = Math.max(1, Math.ceil(devices.length / PAGE_SIZE));
+    pageIndex = Math.min(pageIndex, pageCount - 1);
+    pager.hidden = pageCount === 1;
+    [previousButton.disabled, nextButton.disabled] = [pageIndex === 0, pageIndex === pageCount - 1];
+    setText(pageLabel, `Page ${pageIndex + 1} of ${pageCount}`);
+    setText(summary, `${formatCount(devices.length, "device")}, ${heldCount} held`);
     // These two fields change with each poll, which would rebuild the row's buttons.
     table.renderItems(
       devices
-        .slice(0, MAX_ROW_COUNT)
+        .slice(pageIndex * PAGE_SIZE, (pageIndex + 1) * PAGE_SIZE)
         .map((device) => ({ ...device, version: 0, last_seen: device.online ? null : device.last_seen })),
     );
   }
   const fetchData = () => getJson("/v1/devices", { search: search.value, stale: true });
   const poller = new Poller({ fetchData, renderData, signal });
-  search.oninput = () => poller.refreshData();
+  search.oninput = () => showPage(0);
   poller.refreshData();
   const addButton = canChange() && createButton("Add device", showNewDeviceDialog, "primary");
-  return [createPanel("Pooled devices", createRow(search, addButton, summary), poller.notice, table.element)];
+  return [
+    createPanel("Pooled devices", createRow(search, addButton, summary, pager), poller.notice, table.element),
+  ];
 }

@@ -1,6 +1,6 @@
 // What was said and heard on one channel: playback, receipts, holes, route changes and alarms.
 
-import { appendQuery, getJson, saveFile, sendRequest, session } from "../api.js";
+import { appendQuery, getJson, session } from "../api.js";
 import {
   createBadge,
   createButton,
@@ -13,15 +13,16 @@ import {
   formatTime,
   getUtcOffsetS,
 } from "../dom.js";
+import { downloadFile } from "../downloads.js";
 import { createForm, createLineList, createNameField } from "../forms.js";
 import { createOverview, EVENT_KINDS, formatSecond } from "../incidents/overview.js";
-import { RecordingPlayer } from "../incidents/player.js";
+import { BYTES_PER_MS, RecordingPlayer } from "../incidents/player.js";
 import { store } from "../store.js";
 
 /** @typedef {{user: string, played_frame_count: number | null, inaudible_frame_count: number, text: string}} Receipt */
 /** @typedef {{frame_count: number, has_audio: boolean, listeners: Receipt[]}} Burst */
 /** @typedef {{kind: string, time: string, until: string | null, user: string | null, text: string, burst?: Burst}} TimelineEvent */
-/** @typedef {{channel: string, from: string, until: string, events: TimelineEvent[], warnings: string[], damaged: boolean}} Timeline */
+/** @typedef {{channel: string, channel_id: string, from: string, until: string, events: TimelineEvent[], warnings: string[], damaged: boolean}} Timeline */
 
 const DEFAULT_DURATION_MS = 600_000;
 /** A listener who played less of a burst is highlighted. */
@@ -56,35 +57,33 @@ function createReceipts({ frame_count, listeners }) {
 
 /**
  * @param {Timeline} timeline
- * @param {{channel: string, from: string, utc_offset_s: number}} query
  * @param {AbortSignal} signal
  */
-function createTimelinePanel(timeline, query, signal) {
-  const { channel, from, until, events, warnings, damaged } = timeline;
+function createTimelinePanel(timeline, signal) {
+  const { channel, channel_id, from, until, events, warnings, damaged } = timeline;
   const canPlay = session.can_play_recordings;
   const position = createElement("span", { className: "secondary", role: "timer" });
   const stopButton = Object.assign(
     createButton("Stop", () => player.stopPlayback()),
     { disabled: true },
   );
-  const player = new RecordingPlayer((timeMs) => {
+  const player = new RecordingPlayer(channel_id, (timeMs, isLoading) => {
     overview.showPosition(timeMs);
     stopButton.disabled = timeMs === null;
-    position.textContent = timeMs === null ? "" : `Playing ${formatSecond(timeMs)}`;
+    position.textContent =
+      timeMs === null ? "" : `${isLoading ? "Loading" : "Playing"} ${formatSecond(timeMs)}`;
   });
   signal.addEventListener("abort", () => player.stopPlayback());
   /** @type {(start: string, end: string) => Promise<void>} */
-  const playInterval = (start, end) =>
-    player.playInterval([query.channel, channel], Date.parse(start), Date.parse(end));
+  const playInterval = (start, end) => player.playInterval(Date.parse(start), Date.parse(end));
   /** @type {(label: string, extension: string) => HTMLElement} */
   const createExportButton = (label, extension) =>
-    createButton(label, async () => {
-      const response = await sendRequest(appendQuery(`/v1/recording.${extension}`, { ...query, until }), {
-        signal,
-      });
-      saveFile(
-        await response.blob(),
+    createButton(label, () => {
+      const query = { channel_id, from, until, utc_offset_s: getUtcOffsetS(from) };
+      return downloadFile(
+        appendQuery(`/v1/recording.${extension}`, query),
         `${channel} ${new Date(from).toLocaleString("sv").replaceAll(":", "")}.${extension}`,
+        extension === "wav" ? (Date.parse(until) - Date.parse(from)) * BYTES_PER_MS : undefined,
       );
     });
 
@@ -151,9 +150,7 @@ export function createIncidentPage(signal) {
     const [from, until] = [fromMs, untilMs].map((time) => new Date(time).toISOString());
     const query = { channel: values.channel.trim(), from, utc_offset_s: getUtcOffsetS(fromMs) };
     const timeline = await getJson("/v1/timeline", { ...query, until });
-    result.replaceChildren(
-      createTimelinePanel(timeline, query, AbortSignal.any([signal, controller.signal])),
-    );
+    result.replaceChildren(createTimelinePanel(timeline, AbortSignal.any([signal, controller.signal])));
   });
   return [createPanel("Incident timeline", form), result];
 }

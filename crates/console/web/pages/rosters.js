@@ -1,6 +1,6 @@
 // Roster preview, application and export, and scheduled changes.
 
-import { ApiError, appendQuery, canChange, downloadFile, postJson, sendRequest } from "../api.js";
+import { ApiError, appendQuery, canChange, postJson, REQUEST_TIMEOUT_MS, sendRequest } from "../api.js";
 import { confirmChange, trackChange } from "../changes.js";
 import {
   createBadge,
@@ -16,7 +16,8 @@ import {
   formatTime,
   TIME_ZONE,
 } from "../dom.js";
-import { createForm, showDialog } from "../forms.js";
+import { downloadFile } from "../downloads.js";
+import { Cancellation, createForm, requireConfirmation, showDialog } from "../forms.js";
 import { createSchedulePanel, schedulePoller } from "../schedules.js";
 
 /** @typedef {{channel: string, listen_only: boolean}} Assignment */
@@ -28,7 +29,7 @@ import { createSchedulePanel, schedulePoller } from "../schedules.js";
  * @property {string[]} ignored_columns
  * @property {string[]} hidden_columns
  * @property {number} hidden_row_count
- * @property {{row: number, user: string, is_new: boolean, number?: string, mismatched_name?: string, site: string | null, before: Assignment[], after: Assignment[], needs_confirmation: boolean}[]} changes
+ * @property {{row: number, user: string, is_new: boolean, number?: string, mismatched_name?: string, similar_user?: string, site: string | null, before: Assignment[], after: Assignment[], needs_confirmation: boolean}[]} changes
  * @property {number} issue_count
  * @property {{row: number, message: string, suggestion: string | null}[]} issues
  */
@@ -58,25 +59,39 @@ function createImportPanel() {
     createCheckbox("Create unknown users", "users"),
     createCheckbox("Create unknown channels", "channels"),
   ];
-  const form = createForm(fields, "Preview", async ({ sheet, users, channels }, data) => {
+  let controller = new AbortController();
+  /** Also discards a preview that is in progress. */
+  function discardPreview() {
+    controller.abort();
+    controller = new AbortController();
     result.replaceChildren();
+  }
+  const form = createForm(fields, "Preview", async ({ sheet, users, channels }, data) => {
+    discardPreview();
+    const { signal } = controller;
     const file = /** @type {File} */ (data.get("file"));
     // Read once, so that the previewed bytes are the ones applied.
     const body = await file.arrayBuffer().catch(() => {
       throw new Error(`${file.name} has changed since you chose it. Choose it again.`);
     });
-    /** @type {(action: string, query?: import("../api.js").Query) => Promise<any>} */
-    const sendRoster = async (action, query) => {
+    /** @type {(action: string, query?: import("../api.js").Query, options?: RequestInit) => Promise<any>} */
+    const sendRoster = async (action, query, options) => {
       const path = appendQuery(`/v1/rosters/${action}`, {
         sheet,
         create_users: !!users,
         create_channels: !!channels,
         ...query,
       });
-      return (await sendRequest(path, { method: "POST", body })).json();
+      return (await sendRequest(path, { method: "POST", body, ...options })).json();
     };
     /** @type {Preview} */
-    const preview = await sendRoster("preview");
+    const preview = await sendRoster(
+      "preview",
+      {},
+      { signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) },
+    ).finally(() => {
+      if (signal.aborted) throw new Cancellation();
+    });
     /** @param {boolean} skipsConflicts */
     function applyRoster(skipsConflicts) {
       result.replaceChildren();
@@ -93,7 +108,7 @@ function createImportPanel() {
     }
     const applyButton = createButton("Apply now", () => applyRoster(false), "primary");
     const scheduleButton = createButton("Schedule", () =>
-      showScheduleDialog(file.name, (query) =>
+      showScheduleDialog(file.name, preview, (query) =>
         sendRoster("schedule", {
           ...query,
           base_version: preview.version,
@@ -109,10 +124,11 @@ function createImportPanel() {
         : describeChanges(preview, createRow(applyButton, scheduleButton))),
     );
   });
-  form.onchange = () => result.replaceChildren();
+  form.oninput = discardPreview;
   // Otherwise a browser keeps its old copy when the same path is chosen again.
   fields[0].onclick = ({ target }) => {
     if (target instanceof HTMLInputElement) target.value = "";
+    discardPreview();
   };
   const help =
     "One row per user, with the columns Name and Channel, and optionally Site and Listen. Users who are not in the file keep their channels.";
@@ -121,9 +137,10 @@ function createImportPanel() {
 
 /**
  * @param {string} fileName
+ * @param {Preview} preview
  * @param {(query: import("../api.js").Query) => Promise<{id: string}>} sendSchedule
  */
-function showScheduleDialog(fileName, sendSchedule) {
+function showScheduleDialog(fileName, { row_count, changes }, sendSchedule) {
   /** @type {{key: string, at: string, confirmed: boolean} | undefined} A request whose outcome is unknown. */
   let unresolved;
   /** Repeating the request settles its outcome, and returns the id to cancel. */
@@ -147,8 +164,10 @@ function showScheduleDialog(fileName, sendSchedule) {
       await sendSchedule(request);
     } catch (error) {
       const { code, committed } = error instanceof ApiError ? error : { code: "unknown", committed: false };
-      if (code === "confirmation_required" && (await confirmChange(formatError(error))))
+      if (code === "confirmation_required") {
+        await requireConfirmation(confirmChange(formatError(error)));
         return submitSchedule(at, true);
+      }
       if (committed) unresolved = undefined;
       if (code !== "unknown") throw error;
       unresolved = request;
@@ -162,7 +181,21 @@ function showScheduleDialog(fileName, sendSchedule) {
     step: "1",
     required: true,
   });
-  return showDialog(`Schedule ${fileName}`, [field], "Schedule roster", async ({ at }) => {
+  const unchangedCount = row_count - changes.length;
+  const notes = [
+    createElement(
+      "p",
+      {},
+      "Each listed user then gets the channels of their row. That reverts any move made until then.",
+    ),
+    unchangedCount > 0 &&
+      createElement(
+        "p",
+        "banner warning",
+        `This includes ${formatCount(unchangedCount, "row")} that the preview does not show, with no change at present. Delete the rows of those whose later moves must stay.`,
+      ),
+  ];
+  return showDialog(`Schedule ${fileName}`, [field, ...notes], "Schedule roster", async ({ at }) => {
     await submitSchedule(at);
     await schedulePoller.refreshData();
   });
@@ -200,6 +233,7 @@ function describeChanges(
   const sorted = changes.toSorted(
     (left, right) =>
       Number(!!right.mismatched_name) - Number(!!left.mismatched_name) ||
+      Number(!!right.similar_user) - Number(!!left.similar_user) ||
       Number(right.needs_confirmation) - Number(left.needs_confirmation),
   );
   const table = createElement("div", "stack");
@@ -207,19 +241,33 @@ function describeChanges(
   function renderRows(count) {
     const rows = sorted
       .slice(0, count)
-      .map(({ row, user, is_new, number, mismatched_name, site, before, after, needs_confirmation }) => [
-        String(row),
-        user,
-        formatAssignments(before),
-        formatAssignments(after),
-        createRow(
-          mismatched_name && createBadge(`The row names ${mismatched_name}`, "danger"),
-          is_new && createBadge("New user", "accent"),
-          number && createBadge(`Number ${number}`),
-          site && createBadge(site),
-          needs_confirmation && createBadge("Safety-critical channel in use", "warning"),
-        ),
-      ]);
+      .map(
+        ({
+          row,
+          user,
+          is_new,
+          number,
+          mismatched_name,
+          similar_user,
+          site,
+          before,
+          after,
+          needs_confirmation,
+        }) => [
+          String(row),
+          user,
+          formatAssignments(before),
+          formatAssignments(after),
+          createRow(
+            mismatched_name && createBadge(`The row names ${mismatched_name}`, "danger"),
+            is_new && createBadge("New user", "accent"),
+            similar_user && createBadge(`Resembles ${similar_user}`, "warning"),
+            number && createBadge(`Number ${number}`),
+            site && createBadge(site),
+            needs_confirmation && createBadge("Safety-critical channel in use", "warning"),
+          ),
+        ],
+      );
     table.replaceChildren(
       createTable(["Row", "User", "Before", "After", ""], rows, "The roster matches the current routes."),
       createRow(count < sorted.length && createButton("Show more", () => renderRows(count + ROW_PAGE_SIZE))),

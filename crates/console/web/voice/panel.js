@@ -18,7 +18,14 @@ import {
 } from "./client.js";
 import { isSelectionPending, requestAnswer } from "./selection.js";
 import { getSettings, loadSettings, updateSettings } from "./settings.js";
-import { attachTalkButton, listenForTalkControls, startBinding, talkControl } from "./talk_control.js";
+import {
+  attachTalkButton,
+  cancelBinding,
+  getTalkControlName,
+  listenForTalkControls,
+  startBinding,
+  talkControl,
+} from "./talk_control.js";
 
 let isInitialized = false;
 
@@ -28,8 +35,6 @@ function setVoiceEnabled(isEnabled) {
   if (isEnabled) startVoice();
   else stopVoice();
 }
-
-const getTalkControlName = () => getSettings().talkControl.replace(/^(Key|Digit)/, "");
 
 /** @type {(user: import("../store.js").User | undefined, name: string) => boolean} */
 const isUserOrHolder = (user, name) => user?.name === name || user?.details.device === name;
@@ -121,7 +126,13 @@ function createVoiceControls(className, signal) {
 
 /** @param {AbortSignal} signal */
 function createSettings(signal) {
-  const bindButton = createButton("", startBinding);
+  // Binding lasts only while its button has the focus. Safari focuses no button on a click.
+  const bindButton = createButton("", () => {
+    bindButton.focus();
+    startBinding();
+  });
+  bindButton.onblur = cancelBinding;
+  signal.addEventListener("abort", cancelBinding);
   const checkbox = createElement("input", { type: "checkbox", checked: getSettings().cancelsEcho });
   checkbox.onchange = () => {
     updateSettings({ cancelsEcho: checkbox.checked });

@@ -32,17 +32,23 @@ function setControlState(control, isDown) {
 
 const releaseAllControls = () => heldControls.forEach((control) => setControlState(control, false));
 
-/** Makes the next key or pedal the talk control. */
+/** Makes the next key or pedal the talk control, until `cancelBinding`. */
 export function startBinding() {
   releaseAllControls();
   talkControl.isBinding = true;
   publishVoiceUpdate();
 }
 
+export const getTalkControlName = () => getSettings().talkControl.replace(/^(Key|Digit)/, "");
+
+export const cancelBinding = () => talkControl.isBinding && finishBinding("");
+
 /** @param {string} control */
 function finishBinding(control) {
-  if (!["Escape", "Tab", ""].includes(control))
+  if (!["Escape", "Tab", ""].includes(control)) {
     updateSettings({ talkControl: control, isTalkKeyRepeating: false });
+    showToast(`Hold ${getTalkControlName()} to talk.`);
+  }
   talkControl.isBinding = false;
   publishVoiceUpdate();
 }

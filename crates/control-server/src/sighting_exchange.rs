@@ -52,7 +52,7 @@ async fn fetch_sightings(server: &Server, credentials_path: &Path) -> anyhow::Re
     let state = server.control.get_state();
     let peers = state.get_topology().iter_nodes(Role::Control);
     let peers = peers.filter(|node| node.id != state.status.node);
-    let addresses = Vec::from_iter(peers.filter_map(|node| node.api_address));
+    let addresses = Vec::from_iter(peers.map(|node| node.api_address.unwrap_or(node.address)));
     if addresses.is_empty() || state.snapshot.iter_users(UserKind::Device).next().is_none() {
         return Ok(());
     }

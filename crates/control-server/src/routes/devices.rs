@@ -1,14 +1,12 @@
 //! Reads of pooled devices.
 
-use axum::Extension;
-use quayvox_api::types::{DeviceDetails, ErrorCode, ListQuery, NameQuery};
-use quayvox_protocol::transport::Identity;
+use quayvox_api::types::{DeviceDetails, ListQuery, NameQuery};
 use quayvox_routing::{User, UserKind};
 use tokio::task::block_in_place;
 
 use super::directory::{build_filter, require_user};
 use super::prelude::*;
-use crate::http::Peer;
+use super::recovery::ControlNode;
 use crate::sighting_exchange::SharedSightings;
 
 pub fn build_router() -> ApiRouter {
@@ -51,21 +49,10 @@ async fn get_device(caller: Caller, Query(query): Query<NameQuery>) -> JsonResul
 }
 
 /// List this node's last report of each device; needs a control node's TLS client certificate
-#[utoipa::path(get, path = "/v1/sightings", security(()), responses((status = OK, body = Object)))]
-async fn list_sightings(
-    server: Anonymous,
-    Extension(peer): Extension<Peer>,
-) -> HttpResult<Response> {
+#[utoipa::path(get, path = "/v1/sightings", responses((status = OK, body = Object)))]
+async fn list_sightings(_: ControlNode, server: Anonymous) -> Response {
     let state = server.control.get_state();
-    match server.authorities.authenticate_peer(peer) {
-        Some(Identity::Control(node)) if !state.removed_nodes.contains(&node) => {
-            Ok(block_in_place(|| Json(SharedSightings::from_state(&state)).into_response()))
-        }
-        _ => {
-            let message = "this endpoint needs a control node's TLS client certificate";
-            Err(HttpError::new(ErrorCode::Unauthenticated, message))
-        }
-    }
+    block_in_place(|| Json(SharedSightings::from_state(&state)).into_response())
 }
 
 fn describe_device(state: &NodeState, device: &User) -> DeviceDetails {

@@ -5,8 +5,9 @@ use rust_xlsxwriter::{Format, Workbook, XlsxError};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::parse::needs_header_escape;
 use crate::plan::list_memberships;
-use crate::table::needs_formula_escape;
+use crate::table::{Cell, Row, needs_formula_escape};
 
 const COLUMN_WIDTH: f64 = 24.0;
 
@@ -55,7 +56,7 @@ fn build_rows(snapshot: &Snapshot) -> impl Iterator<Item = Vec<String>> {
     for (label, column_count) in ["Channel", "Listen"].into_iter().zip(column_counts) {
         header.extend((1..=column_count).map(|number| format!("{label} {number}")));
     }
-    [header].into_iter().chain(users.into_iter().map(move |(user, channels)| {
+    [header.clone()].into_iter().chain(users.into_iter().map(move |(user, channels)| {
         let site = user.site.and_then(|site| snapshot.topology.sites.get(&site));
         let mut row = vec![
             user.get_plain_name().to_string(),
@@ -67,6 +68,14 @@ fn build_rows(snapshot: &Snapshot) -> impl Iterator<Item = Vec<String>> {
         for (mut names, column_count) in channels.into_iter().zip(column_counts) {
             names.resize(column_count, String::new());
             row.extend(names);
+        }
+        let texts = row.iter().enumerate().filter(|(_, text)| !text.is_empty());
+        let cells = texts.map(|(column, text)| Cell::new(column, text, None)).collect();
+        if needs_header_escape(
+            &Row { number: 0, cells },
+            &header.iter().map(String::as_str).collect(),
+        ) {
+            row[0].insert(0, '\'');
         }
         row
     }))

@@ -131,9 +131,13 @@ impl Roster {
         // A printed list repeats its header on each page.
         let data_rows = rows.filter(|row| row.cells != header_row.cells);
         let header_texts = header_row.cells.iter().map(|cell| &*cell.text).collect();
-        let entries = data_rows.map(|row| match is_header_row(&row, &header_texts) {
-            true => Err(ParseRosterError::SecondHeader(row.number)),
-            false => parse_entry(row, &header),
+        let entries = data_rows.map(|mut row| {
+            if row.cells[0].text.starts_with('\'') && needs_header_escape(&row, &header_texts) {
+                row.cells[0].text.remove(0);
+            } else if is_header_row(&row, &header_texts) {
+                return Err(ParseRosterError::SecondHeader(row.number));
+            }
+            parse_entry(row, &header)
         });
         let entries: Vec<_> = entries.collect::<Result<_, _>>()?;
         let hidden_headers = hidden_cells.into_iter().filter(|(row, _)| *row == header_row.number);
@@ -243,6 +247,14 @@ fn is_header_row(row: &Row, header_texts: &HashSet<&str>) -> bool {
     cells.clone().count() > 1
         && cells
             .any(|cell| matches!(Column::from_header(&cell.text), Column::Name | Column::Number))
+}
+
+/// Returns whether the first cell of a user's `row` takes a leading apostrophe, because the row would
+/// be taken for a header, as that of the user `Name` in the channel `Channel` would.
+pub(crate) fn needs_header_escape(row: &Row, header_texts: &HashSet<&str>) -> bool {
+    let mut cells = row.cells.clone();
+    cells[0].text = cells[0].text.trim_start_matches('\'').into();
+    is_header_row(&Row { number: row.number, cells }, header_texts)
 }
 
 fn parse_entry(

@@ -283,14 +283,18 @@ fn a_merged_range_that_multiplies_a_cell_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
-fn export_of_a_user_and_channel_called_name_can_be_imported() {
-    let join = Operation::join_channel("Name", "Name", false);
-    let operations = vec![Operation::add_user("Name"), Operation::add_channel("Name"), join];
-    let snapshot = create_port().apply_change(&Change { operations }).unwrap().snapshot;
-    for format in [ExportFormat::Csv, ExportFormat::Xlsx] {
-        let error = Roster::parse(&export_roster(&snapshot, format).unwrap(), None).err();
-        assert!(error.is_none(), "known issue: {error:?}");
+fn export_of_a_row_that_resembles_a_header_imports_unchanged() {
+    for (user, channel) in
+        [("Name", "Name"), ("User", "Kanal"), ("'Name", "Channel 1"), ("Kanal", "Navn")]
+    {
+        let join = Operation::join_channel(user, channel, false);
+        let operations = vec![Operation::add_user(user), Operation::add_channel(channel), join];
+        let snapshot = create_port().apply_change(&Change { operations }).unwrap().snapshot;
+        for format in [ExportFormat::Csv, ExportFormat::Xlsx] {
+            let plan = plan_file(&snapshot, &export_roster(&snapshot, format).unwrap());
+            assert_eq!(plan.preview.row_count, snapshot.users.len());
+            assert_eq!(plan.into_operations().unwrap(), []);
+        }
     }
 }
 

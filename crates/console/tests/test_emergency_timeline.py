@@ -24,6 +24,9 @@ def test_emergency_speech_of_a_recorded_crew_is_recorded(console, cluster, crew,
         return {"burst", "emergency"} <= by_kind.keys() and by_kind
 
     assert wait_until(find_events)["burst"]["burst"]["has_audio"]
+    expect(console.page.get_by_role("alert").filter(has_text="EMERGENCY:")).to_contain_text(
+        "or earlier"
+    )
     timeline = show_timeline(console, crew.channel)
     expect(timeline).to_contain_text("in the emergency of")
     with zipfile.ZipFile(io.BytesIO(console.download_file("Export incident"))) as archive:

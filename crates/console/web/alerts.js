@@ -18,6 +18,7 @@ import { createAnswerButton } from "./voice/panel.js";
  * @property {string} site
  * @property {string[]} channels
  * @property {string} raised_at
+ * @property {boolean} provisional `raised_at` may still move earlier.
  * @property {string | null} acknowledged_by
  * @property {string | null} acknowledged_at
  */
@@ -83,6 +84,7 @@ export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row) 
       {},
       [...channels, site, ""].join(" · "),
       createTime(alerts[0].raised_at),
+      alerts[0].provisional && " or earlier",
       alerts.length > 1 && ` · pressed ${alerts.length} times`,
     ),
     createRow(

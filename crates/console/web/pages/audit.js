@@ -228,8 +228,8 @@ function createEmergencyPanel(signal) {
   const table = new LiveTable(
     ["Raised", "By", "Site", "Acknowledged by", "At"],
     ({ id }) => id,
-    ({ raised_at, user_name, site, acknowledged_by, acknowledged_at }) => [
-      createTime(raised_at),
+    ({ raised_at, provisional, user_name, site, acknowledged_by, acknowledged_at }) => [
+      createElement("span", {}, createTime(raised_at), provisional && " or earlier"),
       user_name,
       site,
       acknowledged_by ?? createBadge("Open", "danger"),

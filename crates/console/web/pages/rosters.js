@@ -274,8 +274,19 @@ function describeChanges(
     );
   }
   renderRows(ROW_PAGE_SIZE);
+  // A row with another name is listed even if it changes nothing.
+  const changeCount = changes.filter(
+    ({ is_new, number, site, before, after }) =>
+      is_new ||
+      number ||
+      site ||
+      before.length !== after.length ||
+      before.some(
+        (old) => !after.some((own) => own.channel === old.channel && own.listen_only === old.listen_only),
+      ),
+  ).length;
   return [
-    createElement("h3", {}, `${formatCount(changes.length, "change")} in ${formatCount(row_count, "row")}`),
+    createElement("h3", {}, `${formatCount(changeCount, "change")} in ${formatCount(row_count, "row")}`),
     createElement("p", {}, new_channels.length > 0 && `New channels: ${new_channels.join(", ")}`),
     createElement(
       "p",

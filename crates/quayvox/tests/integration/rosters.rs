@@ -104,3 +104,12 @@ fn a_scheduled_roster_applies_while_its_users_keep_changing() {
         get_channels(&cluster, "user-0") == json!(["Sjak 2"])
     });
 }
+
+#[test]
+fn a_row_that_only_has_another_name_is_no_change_in_the_preview() {
+    let (cluster, path) = start_day_shift();
+    cluster.run_ctl_json(&["user", "add", "Karin Holm", "--number", "10010"]);
+    fs::write(&path, "Number;Name;Channel\n10010;Ole Berg;\n").unwrap();
+    let text = String::from_utf8(cluster.run_ctl(&["roster", "preview", &path]).stdout).unwrap();
+    assert!(text.starts_with("0 of 1 users change\nrow 2 has the name \"Ole Berg\""), "{text}");
+}

@@ -12,7 +12,7 @@ use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 
 use super::administration_log::DroppedRecords;
 use super::badges::StoredBadges;
-use super::cancellations::Cancellations;
+use super::cancellations::CancellationsRecord;
 use super::displaced_headsets::DisplacedHeadsets;
 use super::keys::{KeyColumns, KeyResult};
 use crate::*;
@@ -97,7 +97,7 @@ struct StateRecord {
     #[prost(btree_map = "int64, bytes", tag = 110)]
     displaced_logs: BTreeMap<i64, Bytes>,
     #[prost(message, optional, tag = 120)]
-    cancellations: Option<Cancellations>,
+    cancellations: Option<CancellationsRecord>,
     /// In the order of `displaced_headsets`.
     #[prost(message, repeated, tag = 121)]
     displaced_badges: Vec<StoredBadges>,
@@ -183,8 +183,8 @@ impl State {
                 .collect(),
             repair_flags: self.displaced_headsets.iter().map(|displaced| displaced.2).collect(),
             displaced_logs: self.displaced_logs.clone().into_iter().collect(),
-            cancellations: Some(Cancellations::clone(&self.cancellations))
-                .filter(|cancellations| *cancellations != Cancellations::default()),
+            cancellations: Some(CancellationsRecord::from(&self.cancellations))
+                .filter(|cancellations| *cancellations != CancellationsRecord::default()),
             rules_version: self.rules_version,
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
@@ -255,7 +255,7 @@ impl State {
             displaced_schedules: record.displaced_schedules.into_iter().collect(),
             displaced_headsets: displaced.collect::<Result<_, _>>()?,
             displaced_logs: record.displaced_logs.into_iter().collect(),
-            cancellations: Arc::new(record.cancellations.unwrap_or_default()),
+            cancellations: record.cancellations.unwrap_or_default().into(),
             rules_version: record.rules_version,
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),

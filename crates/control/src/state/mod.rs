@@ -87,7 +87,7 @@ pub struct State {
     pub schedules: Schedules,
     /// The due time, by id, of each pending schedule that a restore removed and nobody cancelled.
     displaced_schedules: OrdMap<String, i64>,
-    cancellations: Arc<cancellations::Cancellations>,
+    cancellations: cancellations::Cancellations,
     /// One for each restore that displaced any, oldest first.
     displaced_headsets: Vec<Arc<displaced_headsets::DisplacedHeadsets>>,
     /// Encoded states, by the time of the restore that replaced their audit log. Backups omit them.

@@ -115,6 +115,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [A fair network path for the benchmark](relay-benchmark.md)
 - [Independent check of the promises](independent-check.md)
 - [Open bugs as expected failures in the Rust suites](expected-failures.md)
+- [The time of `make test`](ci-time.md)
 - [Verdicts on tests that were changed after a failure](changed-tests.md)
 - [The baseline](baseline.md)
 - [Measurements of 0.1.0](first-release-figures.md)

@@ -14,6 +14,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(Snapshot::decode(&applied.snapshot.encode()).unwrap(), applied.snapshot);
     }
     if let Ok(update) = ViewUpdate::decode(bytes) {
-        let _ = View::apply_update(None, &update);
+        let base = update.get_base_revision().map(|revision| View { revision, ..View::default() });
+        if let Ok(view) = View::apply_update(base.as_ref(), &update) {
+            let _ = view.diff(None);
+        }
     }
 });

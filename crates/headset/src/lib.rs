@@ -28,6 +28,7 @@ mod statistics;
 mod status;
 mod stored_state;
 mod talk;
+mod talker_names;
 mod view_cues;
 mod view_store;
 mod volume;

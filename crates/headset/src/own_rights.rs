@@ -46,10 +46,13 @@ fn has_lost_talker(previous: &View, view: &View) -> bool {
     previous.iter_slices().any(|old| {
         view.get_channel(old.id).is_none_or(|new| {
             let mut talkers = old.speakers.iter().filter(|(_, speaker)| !speaker.muted);
+            let is_lost = |id| view.get_speak_right(id, old.id).is_none_or(|right| right.muted);
             new.changed_at != old.changed_at
-                && (previous.summarized.contains(&old.id)
-                    || talkers
-                        .any(|(id, _)| new.speakers.get(id).is_none_or(|speaker| speaker.muted)))
+                && match [previous, view].map(|view| view.summaries.get(&old.id)) {
+                    [Some(old), Some(new)] => old.may_have_lost_speaker(new),
+                    [Some(_), None] => true,
+                    [None, _] => talkers.any(|(id, _)| is_lost(*id)),
+                }
         })
     })
 }

@@ -116,7 +116,7 @@ impl Headset {
             remove_all_routes(&mut routes);
         } else {
             remove_call(&mut routes, self.find_hidden_call());
-            self.views.checked_routes.extend_view(&mut routes);
+            self.views.talker_names.extend_view(&mut routes);
             self.alert_channels
                 .extend_view(&mut routes, |sender| self.emergencies.carries_voice(sender));
         }
@@ -163,10 +163,7 @@ impl Headset {
     /// Returns whether only the lock keeps the device from playing `route`.
     pub(crate) fn is_locked_out_of(&self, route: &Route) -> bool {
         let view = self.views.applied.as_ref();
-        self.wearer.is_none()
-            && view.is_some_and(|view| {
-                view.summarized.contains(&route.channel) || view.check_gate(route) == Verdict::Pass
-            })
+        self.wearer.is_none() && view.is_some_and(|view| view.check_gate(route) == Verdict::Pass)
     }
 
     fn report_lock(&mut self, view: &View) {

@@ -1,13 +1,11 @@
 //! The routes by which this headset talks and listens: the applied view, with the channels of the
-//! alerts that it holds and the speakers whom it hears in large channels, and without what its user has left locally.
+//! alerts that it holds and the names of large channels' talkers, and without what its user has left locally.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{
-    AlertChannelUpdate, AlertChannels, ChannelId, Route, User, UserId, Version, View,
-};
+use quayvox_routing::{AlertChannelUpdate, AlertChannels, ChannelId, User, UserId, Version, View};
 
 use crate::{Event, Headset};
 
@@ -60,24 +58,11 @@ impl AlertChannelTable {
 }
 
 impl Headset {
-    /// Takes a relay's statement that `route` passed its gate at `checked_at`.
-    pub(crate) fn record_checked_route(&mut self, route: Route, checked_at: Version) {
-        if let Some(routes) = &self.routes
-            && self.views.checked_routes.record_route(route, checked_at, routes)
-        {
-            self.add_checked_speakers();
-        }
-    }
-
     pub(crate) fn record_talker_name(&mut self, talker: UserId, name: &str) {
-        if self.views.checked_routes.record_name(talker, name) {
-            self.add_checked_speakers();
-        }
-    }
-
-    fn add_checked_speakers(&mut self) {
-        if let Some(routes) = self.routes.as_mut().filter(|_| self.wearer.is_some()) {
-            self.views.checked_routes.extend_view(routes);
+        if self.views.talker_names.record_name(talker, name)
+            && let Some(routes) = self.routes.as_mut().filter(|routes| !routes.summaries.is_empty())
+        {
+            self.views.talker_names.extend_view(routes);
             self.outputs.emit_event(Event::RoutesChanged(routes.clone()));
         }
     }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{ApplyViewError, CheckedRoutes, Revision, View, ViewUpdate};
+use quayvox_routing::{ApplyViewError, Revision, View, ViewUpdate};
+
+use crate::talker_names::TalkerNames;
 
 /// Covers the changes between two slow pings, at the highest rate at which relays get them.
 const MAX_EARLIER_VIEW_COUNT: usize = 64;
@@ -26,7 +28,7 @@ pub(crate) struct ViewStore {
     earlier_views: VecDeque<Arc<View>>,
     /// The update from a datagram that has overtaken its base.
     pub early_update: Option<ViewUpdate>,
-    pub checked_routes: CheckedRoutes,
+    pub talker_names: TalkerNames,
 }
 
 impl ViewStore {
@@ -36,8 +38,7 @@ impl ViewStore {
 
     /// Returns the view that `view` replaces.
     pub fn set_applied(&mut self, view: Arc<View>) -> Option<Arc<View>> {
-        let previous = self.applied.replace(view.clone())?;
-        self.checked_routes.record_listed_speakers(&previous, &view);
+        let previous = self.applied.replace(view)?;
         if self.earlier_views.len() == MAX_EARLIER_VIEW_COUNT {
             self.earlier_views.pop_front();
         }
@@ -80,7 +81,6 @@ impl ViewStore {
         connection: Option<ConnectionId>,
         update: &ViewUpdate,
     ) -> Result<Option<Arc<View>>, ApplyViewError> {
-        self.checked_routes.record_update(update);
         let revision = update.get_revision();
         if let Some(applied) = self.applied.clone().filter(|view| view.revision == revision) {
             self.bases.extend(connection.zip(Some(applied)));

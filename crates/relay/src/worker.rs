@@ -82,11 +82,6 @@ pub(crate) enum Instruction {
         index: u32,
         channels: ChannelList,
     },
-    /// The channels whose frames the session gets with `Record::CheckedAt`.
-    SetSummarizedChannels {
-        index: u32,
-        channels: ChannelList,
-    },
     /// `body` is that of a `Record::View`, and replaces the session's earlier one.
     QueueViewUpdate {
         index: u32,

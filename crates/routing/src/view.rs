@@ -1,5 +1,6 @@
 //! A headset's slice of one snapshot.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::records::{SliceRecord, UserRecord};
@@ -16,8 +17,8 @@ pub struct View {
     /// The channels that the user hears only through a patch, in id order.
     pub patched: Vec<Arc<ChannelSlice>>,
     pub call: Option<Arc<ChannelSlice>>,
-    /// The large channels whose slices lack speakers; see [`CheckedRoutes`].
-    pub summarized: Vec<ChannelId>,
+    /// The speakers of each large channel, whose slice need not list them.
+    pub summaries: BTreeMap<ChannelId, SpeakerRuns>,
 }
 
 /// A whole view, or its difference from an exact base.
@@ -42,7 +43,7 @@ pub struct ViewUpdate {
     #[prost(bool, tag = 7)]
     pub is_paced: bool,
     #[prost(message, repeated, tag = 8)]
-    pub(crate) summaries: Vec<SummaryRecord>,
+    summaries: Vec<SummaryRecord>,
     /// The channels that the base summarizes, and whose records list all speakers again.
     #[prost(uint32, repeated, tag = 9)]
     expanded_channels: Vec<u32>,
@@ -77,7 +78,7 @@ impl View {
             slices.into_iter().partition(|slice| user.channels.contains(&slice.id));
         let call = patched.extract_if(.., |slice| Some(slice.id) == user.call).next();
         let revision = Revision { lineage, version };
-        Self { revision, user, channels, patched, call, summarized: Vec::new() }
+        Self { revision, user, channels, patched, call, summaries: BTreeMap::new() }
     }
 
     /// Returns everything that the user hears: channels, patched channels and the call.
@@ -98,7 +99,8 @@ impl View {
         if channel == ChannelId::RADIO_CHECK {
             return (talker == self.user.id).then(|| self.user.get_radio_check_right());
         }
-        self.get_channel(channel)?.get_speak_right(talker)
+        let listed = self.get_channel(channel)?.get_speak_right(talker);
+        listed.or_else(|| self.summaries.get(&channel)?.get_speak_right(talker))
     }
 
     /// Returns the route for the user's own frames; `None` if muted or without a speak right.
@@ -132,26 +134,32 @@ impl View {
         )
     }
 
-    /// Returns the update from `base` to this view; whole if `base` is absent or of another lineage.
+    /// Returns the update from `base` to this view; whole if `base` is absent or of another lineage,
+    /// or if either has summaries.
     pub fn diff(&self, base: Option<&Self>) -> ViewUpdate {
-        let base = base.filter(|base| base.revision.lineage == self.revision.lineage);
-        self.build_update(base, |view, slice| view.summarized.contains(&slice.id))
+        let base = base.filter(|base| {
+            base.revision.lineage == self.revision.lineage
+                && base.summaries.is_empty()
+                && self.summaries.is_empty()
+        });
+        self.build_update(
+            base,
+            |_| false,
+            |_, slice| Some(SummaryRecord::from_runs(slice, self.summaries.get(&slice.id)?)),
+        )
     }
 
     /// Like [`Self::diff`], for a headset that holds summaries of its large channels. This view and
-    /// `base` are whole, and `cache` belongs to this view's snapshot.
-    pub fn diff_summarized(
-        &self,
-        base: Option<&Self>,
-        cache: &mut SpeakerChangeCache,
-    ) -> ViewUpdate {
-        let base = base.filter(|base| base.revision.lineage == self.revision.lineage);
-        let mut update = self.build_update(base, |_, slice| slice.needs_summary());
+    /// `base` have none, and `cache` belongs to this view's snapshot.
+    pub fn diff_summarized(&self, base: Option<&Self>, cache: &mut SummaryCache) -> ViewUpdate {
+        // A summary lists its own user, so a device's new holder gets a whole view.
+        let base = base.filter(|base| {
+            (base.revision.lineage, base.user.id) == (self.revision.lineage, self.user.id)
+        });
+        let mut update = self.build_update(base, ChannelSlice::needs_summary, |old, slice| {
+            slice.needs_summary().then(|| cache.build_record(old, slice))
+        });
         let Some(base) = base else { return update };
-        for summary in &mut update.summaries {
-            let [old, new] = [base, self].map(|view| view.get_channel(ChannelId(summary.channel)));
-            summary.changes = old.zip(new).and_then(|(old, new)| cache.compute_changes(old, new));
-        }
         let list_patched = |view: &Self| Vec::from_iter(view.patched.iter().map(|slice| slice.id));
         if self.user == base.user && list_patched(self) == list_patched(base) {
             (update.user, update.patched_channels) = Default::default();
@@ -162,7 +170,8 @@ impl View {
     fn build_update(
         &self,
         base: Option<&Self>,
-        is_summarized: impl Fn(&Self, &ChannelSlice) -> bool,
+        was_summarized: impl Fn(&ChannelSlice) -> bool,
+        mut build_summary: impl FnMut(Option<&ChannelSlice>, &ChannelSlice) -> Option<SummaryRecord>,
     ) -> ViewUpdate {
         let patched_channels = Vec::from_iter(self.patched.iter().map(|slice| slice.id.0));
         let mut record = Box::new(UserRecord::from(self.user.as_ref()));
@@ -177,25 +186,21 @@ impl View {
             ..ViewUpdate::default()
         };
         let user = self.user.id;
-        // A summary names its user, so a device's new holder gets it anew.
-        let has_same_user = base.is_some_and(|base| base.user.id == user);
         for slice in self.iter_slices() {
             let old = base.and_then(|base| base.get_channel(slice.id)).map(Arc::as_ref);
-            let was_summarized = base.zip(old).is_some_and(|(base, old)| is_summarized(base, old));
-            let old = old.filter(|_| has_same_user || !was_summarized);
             if old.is_some_and(|old| old.changed_at == slice.changed_at) {
                 continue;
-            } else if is_summarized(self, slice) {
-                let (channel, changed_at) = (slice.id.0, slice.changed_at.0);
-                update.summaries.push(SummaryRecord { channel, changed_at, changes: None });
+            } else if let Some(summary) = build_summary(old, slice) {
+                update.summaries.push(summary);
                 if !old.is_some_and(|old| old.has_same_summary(slice, user)) {
-                    update
-                        .channels
-                        .push(SliceRecord::new(&slice.summarize(user, slice.changed_at), None));
+                    let slice = slice.summarize(user, slice.changed_at);
+                    update.channels.push(SliceRecord::new(&slice, None));
                 }
+            } else if old.is_some_and(&was_summarized) {
+                update.expanded_channels.push(slice.id.0);
+                update.channels.push(SliceRecord::new(slice, None));
             } else {
-                update.expanded_channels.extend(was_summarized.then_some(slice.id.0));
-                update.channels.push(SliceRecord::new(slice, old.filter(|_| !was_summarized)));
+                update.channels.push(SliceRecord::new(slice, old));
             }
         }
         update
@@ -229,33 +234,43 @@ impl View {
             }
             (None, None) => return Err(ApplyViewError::Inconsistent(received)),
         };
-        let (mut slices, mut summarized) = (Vec::new(), Vec::new());
+        let inconsistent = || ApplyViewError::Inconsistent(received);
+        let (mut slices, mut summaries) = (Vec::new(), BTreeMap::new());
         for id in ids {
             let old = base.and_then(|base| base.get_channel(id));
-            let summary_base = base.filter(|base| base.summarized.contains(&id));
+            let old_runs = base.and_then(|base| base.summaries.get(&id)).cloned();
             let record = update.channels.iter().find(|record| record.id == id.0);
             let summary = update.summaries.iter().find(|summary| summary.channel == id.0);
-            let is_replaced = summary.is_some() || update.expanded_channels.contains(&id.0);
-            let slice = match (record, summary, summary_base) {
-                (Some(record), ..) if is_replaced => Some(Arc::new(record.apply_to(None))),
-                // The difference is from speakers that the base lacks.
-                (Some(_), _, Some(base)) => {
-                    return Err(ApplyViewError::BaseMismatch(base.revision));
+            let slice = match (record, summary) {
+                (_, Some(summary)) => {
+                    let runs = old_runs.or_else(|| old.map(|old| SpeakerRuns::from_slice(old)));
+                    let runs = summary.apply_to(runs.unwrap_or_default());
+                    summaries.insert(id, runs.ok_or_else(inconsistent)?);
+                    let changed_at = Version(summary.changed_at);
+                    let slice = record.map(|record| record.apply_to(None));
+                    slice
+                        .or_else(|| old.map(|old| old.summarize(user.id, changed_at)))
+                        .map(Arc::new)
                 }
-                (Some(record), ..) => Some(Arc::new(record.apply_to(old.map(Arc::as_ref)))),
-                (None, Some(summary), _) => {
-                    old.map(|old| Arc::new(old.summarize(user.id, Version(summary.changed_at))))
+                (Some(record), None) if update.expanded_channels.contains(&id.0) => {
+                    Some(Arc::new(record.apply_to(None)))
                 }
-                (None, None, _) => old.cloned(),
+                (Some(record), None) => {
+                    // A relay that predates summaries sends the difference from a list.
+                    if let Some(base) = base.filter(|_| old_runs.is_some()) {
+                        return Err(ApplyViewError::BaseMismatch(base.revision));
+                    }
+                    Some(Arc::new(record.apply_to(old.map(Arc::as_ref))))
+                }
+                (None, None) => {
+                    summaries.extend(old_runs.map(|runs| (id, runs)));
+                    old.cloned()
+                }
             };
-            slices.push(slice.ok_or(ApplyViewError::Inconsistent(received))?);
-            if summary.is_some() || record.is_none() && summary_base.is_some() {
-                summarized.push(id);
-            }
+            slices.push(slice.ok_or_else(inconsistent)?);
         }
-        summarized.sort_unstable();
-        Some(Self { summarized, ..Self::new(received.lineage, user, slices) })
+        Some(Self { summaries, ..Self::new(received.lineage, user, slices) })
             .filter(|view| view.revision == received)
-            .ok_or(ApplyViewError::Inconsistent(received))
+            .ok_or_else(inconsistent)
     }
 }

@@ -7,6 +7,7 @@ mod emergency_voice;
 mod failover;
 mod faulty_talker;
 mod known_issues;
+mod large_channels;
 mod memory;
 mod outages;
 mod patches;

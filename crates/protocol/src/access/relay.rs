@@ -19,8 +19,8 @@ pub enum RelayMessage {
     /// May also follow `Attached`. The headset closes the connection.
     #[prost(message, tag = "2")]
     Refused(Refused),
-    /// Both relays push each changed view at once. A delta's base is the last view that this relay
-    /// sent on this connection, or `Attach::applied`.
+    /// A delta's base is the last view that this relay sent on this connection, or a later one that
+    /// the headset has confirmed.
     #[prost(message, tag = "3")]
     View(ViewUpdate),
     /// `Topology::encode`. Sent whenever the relay's is newer than `Attach::topology` and than the

@@ -2,7 +2,7 @@
 //! known fields of any body but a frame's, so a later release can add both.
 
 use bytes::{Buf, BufMut};
-use quayvox_routing::{UserId, Version};
+use quayvox_routing::UserId;
 
 use super::continuation::{FrameOffset, decode_continuation};
 use super::wire::{read_varint, write_varint};
@@ -26,8 +26,7 @@ const CONTINUATION_KIND: u8 = 19;
 const LINK_USE_KIND: u8 = 20;
 const CHALLENGE_KIND: u8 = 21;
 const VIEW_KIND: u8 = 30;
-const CHECKED_AT_KIND: u8 = 31;
-const TALKER_NAME_KIND: u8 = 32;
+const TALKER_NAME_KIND: u8 = 31;
 /// Kinds from this one up belong to the trunk protocol.
 pub const MIN_EXTENSION_KIND: u8 = 128;
 
@@ -70,9 +69,6 @@ pub enum Record<'a> {
     Challenge,
     /// An encoded `ViewUpdate`, from a view that a ping has confirmed or that was sent reliably.
     View(&'a [u8]),
-    /// The datagram's later frames passed the relay's gate at this version. It precedes those of a
-    /// summarized channel.
-    CheckedAt(Version),
     /// The name of a talker in a summarized channel. Encoding cuts it to 245 bytes.
     TalkerName(UserId, &'a str),
     /// `kind` is at least `MIN_EXTENSION_KIND`, and `body` has at most 255 bytes.
@@ -105,7 +101,6 @@ impl<'a> Record<'a> {
             Self::NotForwarded(_) => (NOT_FORWARDED_KIND, MAX_FIXED_BODY_SIZE),
             Self::Pong(_) => (PONG_KIND, MAX_FIXED_BODY_SIZE),
             Self::View(body) => (VIEW_KIND, body.len()),
-            Self::CheckedAt(_) => (CHECKED_AT_KIND, MAX_VARINT_SIZE),
             Self::TalkerName(_, name) => {
                 (TALKER_NAME_KIND, MAX_VARINT_SIZE + name.len().min(MAX_NAME_SIZE))
             }
@@ -128,7 +123,6 @@ impl<'a> Record<'a> {
             Self::Supervision(body) | Self::View(body) | Self::Extension { body, .. } => {
                 output.put_slice(body)
             }
-            Self::CheckedAt(version) => write_varint(&mut output, version.0),
             Self::TalkerName(user, name) => {
                 write_varint(&mut output, user.0);
                 output.put_slice(&name.as_bytes()[..name.floor_char_boundary(MAX_NAME_SIZE)]);
@@ -163,7 +157,6 @@ impl<'a> Record<'a> {
             PADDING_KIND => Self::Padding(body.len() as u8),
             NOT_FORWARDED_KIND => Self::NotForwarded(FrameId::decode(&mut body)?),
             VIEW_KIND => Self::View(body),
-            CHECKED_AT_KIND => Self::CheckedAt(Version(read_varint(&mut body)?)),
             TALKER_NAME_KIND => Self::TalkerName(
                 UserId(read_varint(&mut body)?),
                 str::from_utf8(body).map_err(|_| DatagramError::Malformed)?,

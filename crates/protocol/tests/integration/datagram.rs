@@ -93,6 +93,8 @@ fn create_records(values: [u64; 12], payload: &[u8]) -> Vec<Record<'_>> {
             has_copies: get_flag(3),
         }),
         Record::Challenge,
+        Record::View(payload),
+        Record::TalkerName(stamp.route.talker, "Åsa Öberg"),
         Record::Overloaded,
         Record::Warning(RelayWarning {
             is_slow: get_flag(0),

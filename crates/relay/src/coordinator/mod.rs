@@ -64,7 +64,7 @@ pub struct Coordinator {
     snapshot: Option<Snapshot>,
     topology_slices: topology_slices::TopologySlices,
     /// For the applied snapshot.
-    speaker_changes: quayvox_routing::SpeakerChangeCache,
+    summaries: quayvox_routing::SummaryCache,
     pending: pending::PendingConnections,
     lifecycle: lifecycle::Lifecycle,
     replica: replica::Replica,
@@ -99,7 +99,7 @@ impl Coordinator {
             incarnation: seed,
             snapshot: None,
             topology_slices: Default::default(),
-            speaker_changes: Default::default(),
+            summaries: Default::default(),
             pending: Default::default(),
             lifecycle: lifecycle::Lifecycle::new(replica.store.get_removal()),
             replica,

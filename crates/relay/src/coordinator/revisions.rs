@@ -312,7 +312,7 @@ impl Coordinator {
         while let Some(released) = self.replica.poll_applicable(now) {
             let AppliedBatch { snapshot, affected, intermediate_revisions } = released.batch;
             changes.push(affected);
-            self.speaker_changes = Default::default();
+            self.summaries = Default::default();
             self.outbox.events.push_back(RelayEvent::RevisionApplied {
                 snapshot,
                 intermediate_revisions,

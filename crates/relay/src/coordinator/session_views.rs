@@ -7,8 +7,6 @@ use quayvox_protocol::access::Attach;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Revision, View};
 
-use crate::worker::ChannelList;
-
 /// As many as a headset keeps.
 const MAX_UNCONFIRMED_COUNT: usize = 64;
 
@@ -16,8 +14,6 @@ const MAX_UNCONFIRMED_COUNT: usize = 64;
 pub(super) struct SessionViews {
     /// See `Attach::accepts_view_records`.
     pub accepts_records: bool,
-    /// As the forwarder has them.
-    pub summarized_channels: ChannelList,
     /// The revision of the last update that the forwarder was given.
     pub queued_revision: Option<Revision>,
     /// The views after `base`, which either relay may have delivered; oldest first.

@@ -10,11 +10,11 @@ use quayvox_protocol::datagram::Record;
 use quayvox_protocol::signing::SignedRights;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{Affected, ChannelId, Snapshot, UserKind, View};
+use quayvox_routing::{Affected, ChannelId, Snapshot, View};
 
 use super::Coordinator;
 use super::alert_routes::update_alert_channels;
-use crate::worker::{ChannelList, Instruction};
+use crate::worker::Instruction;
 
 /// A reachable headset that has not answered an update after this long gets a whole view.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -129,9 +129,7 @@ impl Coordinator {
         let snapshot = self.snapshot.as_ref()?;
         let user = snapshot.users.get(&user)?;
         if self.replica.recovery.may_forward() {
-            let channels = snapshot.collect_heard_channels(user);
-            self.set_session_channels(connection, &channels);
-            self.update_summarized_channels(connection, &channels);
+            self.set_session_channels(connection, &snapshot.collect_heard_channels(user));
         }
         // A view shows one revision exactly, without stated rights.
         let snapshot = self.replica.get_applied()?;
@@ -148,29 +146,6 @@ impl Coordinator {
             return None;
         }
         snapshot.build_view(session.subject)
-    }
-
-    /// Returns whether this relay's routes are fit to decide what a headset plays.
-    fn may_send_views(&self) -> bool {
-        self.lifecycle.is_current() || self.replica.is_applied_verified()
-    }
-
-    /// Tells the forwarder for which of the session's `channels` it must state the gate's version.
-    fn update_summarized_channels(&mut self, connection: ConnectionId, channels: &[ChannelId]) {
-        let may_send_views = self.may_send_views();
-        let session = self.sessions.by_connection.get_mut(&connection);
-        let Some((session, snapshot)) = session.zip(self.snapshot.as_ref()) else { return };
-        let channels = ChannelList::from_iter(channels.iter().copied().filter(|id| {
-            may_send_views
-                && session.views.accepts_records
-                && snapshot.channels.get(id).is_some_and(|channel| channel.may_be_summarized())
-        }));
-        if session.views.summarized_channels != channels {
-            session.views.summarized_channels = channels.clone();
-            let instruction =
-                Instruction::SetSummarizedChannels { index: session.address.index, channels };
-            self.outbox.instruct_worker(session.address.worker.into(), instruction);
-        }
     }
 
     /// Sends the statement of the user's rights if they have changed. Returns whether it must wait
@@ -199,7 +174,7 @@ impl Coordinator {
         view: View,
         pace: Pace,
     ) -> bool {
-        let may_send_views = self.may_send_views();
+        let may_send_views = self.lifecycle.is_current() || self.replica.is_applied_verified();
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return false };
         let (views, revision) = (&mut session.views, Some(view.revision));
         if revision == session.state.applied {
@@ -223,10 +198,8 @@ impl Coordinator {
             && base.is_some_and(|base| base.get_rights_revision() == view.get_rights_revision())
             && session.sent_alert_channels.slices.is_empty();
         let update = (is_reliable || is_unordered).then(|| {
-            // A browser loads its program from the control nodes, which are upgraded before the
-            // relays. So its other relay may not state the gate's version.
-            let mut update = if views.accepts_records && view.user.kind != UserKind::Browser {
-                view.diff_summarized(base, &mut self.speaker_changes)
+            let mut update = if views.accepts_records {
+                view.diff_summarized(base, &mut self.summaries)
             } else {
                 view.diff(base)
             };

@@ -1,5 +1,5 @@
-//! Carries view updates in the datagrams that leave for a headset anyway, and what its summarized
-//! channels need beside their frames. No record is answered. See `journal/view-delivery.md`.
+//! Carries view updates, and the names that summaries lack, in the datagrams that leave for a headset
+//! anyway. No record is answered. See `journal/view-delivery.md`.
 
 use std::time::Duration;
 
@@ -12,7 +12,6 @@ use super::Forwarder;
 use super::scheduler::TrafficClass;
 use super::session::Pending;
 use crate::slots::compute_next_slot;
-use crate::worker::ChannelList;
 
 /// A headset to which nothing else is sent gets its update in its slot of this period.
 const SLOT_PERIOD: Duration = Duration::from_millis(80);
@@ -24,9 +23,28 @@ const LOSSY_COPY_INTERVAL: Duration = Duration::from_millis(12);
 const TAKEOVER_WAIT: Duration = Duration::from_millis(100);
 /// A talker's name is sent with this many first frames of a burst, and with one in `NAME_INTERVAL`.
 const NAMED_FRAME_COUNT: u8 = 4;
-const NAME_INTERVAL: u32 = 64;
+const NAME_INTERVAL: u32 = 32;
 /// It is sent with each frame for this long after the listener has joined.
 const JOIN_DURATION: Duration = Duration::from_secs(1);
+
+/// Precedes a few of each talker's frames in a summarized channel with the talker's name.
+#[inline]
+pub(super) fn write_talker_name(
+    time_since_join: Duration,
+    stamp: &Stamp,
+    snapshot: &Snapshot,
+    writer: &mut DatagramWriter<'_>,
+) {
+    let is_due = stamp.burst_index < NAMED_FRAME_COUNT
+        || stamp.sequence.is_multiple_of(NAME_INTERVAL)
+        || time_since_join < JOIN_DURATION;
+    if is_due
+        && snapshot.channels.get(&stamp.route.channel).is_some_and(|slice| slice.needs_summary())
+        && let Some(talker) = snapshot.users.get(&stamp.route.talker)
+    {
+        writer.push(&Record::TalkerName(talker.id, &talker.name));
+    }
+}
 
 struct QueuedUpdate {
     revision: Revision,
@@ -39,9 +57,6 @@ struct QueuedUpdate {
 
 #[derive(Default)]
 pub(super) struct ViewRecords {
-    /// The channels that the headset's view may summarize.
-    summarized_channels: ChannelList,
-    joined_at: LocalTime,
     /// The newest update, until a ping confirms it. It includes the earlier unconfirmed ones.
     update: Option<QueuedUpdate>,
     has_timer: bool,
@@ -50,38 +65,12 @@ pub(super) struct ViewRecords {
 }
 
 impl ViewRecords {
-    pub fn set_summarized_channels(&mut self, now: LocalTime, channels: ChannelList) {
-        (self.summarized_channels, self.joined_at) = (channels, now);
-    }
-
     /// Drops the update if the ping confirms it. Otherwise the pong carries it.
     pub fn record_ping(&mut self, applied: Option<Revision>) {
         self.update.take_if(|update| Some(update.revision) <= applied);
         if let Some(update) = &mut self.update {
             update.remaining_count = update.remaining_count.max(1);
         }
-    }
-
-    /// Writes the records that precede the frame with `stamp`, which has passed the gate of
-    /// `snapshot`. `has_version` is per datagram. Returns false if the frame must wait for the next.
-    pub fn write_frame_prefix(
-        &self,
-        now: LocalTime,
-        (stamp, snapshot): (&Stamp, &Snapshot),
-        has_version: &mut bool,
-        writer: &mut DatagramWriter<'_>,
-    ) -> bool {
-        if !self.summarized_channels.contains(&stamp.route.channel) {
-            return true;
-        }
-        *has_version = *has_version || writer.push(&Record::CheckedAt(snapshot.revision.version));
-        let needs_name = stamp.burst_index < NAMED_FRAME_COUNT
-            || stamp.sequence.is_multiple_of(NAME_INTERVAL)
-            || now < self.joined_at + JOIN_DURATION;
-        if needs_name && let Some(talker) = snapshot.users.get(&stamp.route.talker) {
-            writer.push(&Record::TalkerName(talker.id, &talker.name));
-        }
-        *has_version
     }
 
     /// Adds a copy of the update to a datagram that is about to leave, if one is due and fits.

@@ -8,6 +8,7 @@ use quayvox_routing::*;
 /// Enough users for maps of several levels.
 const USER_COUNT: usize = 300;
 const CHANNEL_COUNT: usize = 4;
+const TALKER_COUNT: usize = 4;
 
 fn create_snapshot() -> Snapshot {
     let channels = (0..CHANNEL_COUNT).map(|index| Operation::add_channel(&index.to_string()));
@@ -84,6 +85,105 @@ fn check_views(old: &Snapshot, applied: &Applied) {
     }
 }
 
+/// A headset's summarized view, and its relay's base.
+struct SummaryHolder {
+    user: UserId,
+    base: View,
+    view: View,
+}
+
+impl SummaryHolder {
+    fn new(snapshot: &Snapshot, user: UserId) -> Self {
+        let base = snapshot.build_view(user).unwrap();
+        let update = base.diff_summarized(None, &mut SummaryCache::default());
+        Self { user, view: View::apply_update(None, &update).unwrap(), base }
+    }
+
+    /// Applies the delta to `snapshot`, and checks the result against the snapshot's own rights.
+    fn apply_snapshot(&mut self, snapshot: &Snapshot, cache: &mut SummaryCache) {
+        let whole = snapshot.build_view(self.user);
+        let Some(whole) = whole.filter(|whole| whole.revision > self.base.revision) else { return };
+        let bytes = whole.diff_summarized(Some(&self.base), cache).encode_to_vec();
+        let update = ViewUpdate::decode(&*bytes).unwrap();
+        let view = View::apply_update(Some(&self.view), &update).unwrap();
+        // A headset may hold the base as a list, from a relay that predates summaries.
+        let from_list = View::apply_update(Some(&self.base), &update).unwrap();
+        let stored = View::apply_update(None, &view.diff(None)).unwrap();
+        for slice in whole.iter_slices() {
+            assert_eq!(view.summaries.contains_key(&slice.id), slice.needs_summary());
+            for user in (0..USER_COUNT as u32 + 30).map(UserId) {
+                let [expected, actual @ ..] = [&whole, &view, &from_list, &stored]
+                    .map(|view| view.get_speak_right(user, slice.id).filter(|right| !right.muted));
+                assert_eq!(actual, [expected; 3], "user {user} in channel {}", slice.id);
+            }
+        }
+        assert_eq!(view.diff(None), Self::new(snapshot, self.user).view.diff(None));
+        (self.base, self.view) = (whole, view);
+    }
+}
+
+/// Each listener skips the versions whose number is a multiple of its id plus 1.
+fn check_summaries(changes: Vec<Vec<Operation>>) {
+    let mut snapshot = create_snapshot();
+    let mut holders = Vec::from_iter((1..=6).map(|id| SummaryHolder::new(&snapshot, UserId(id))));
+    for operations in changes {
+        let Ok(applied) = snapshot.apply_change(&Change { operations }) else { continue };
+        snapshot = applied.snapshot;
+        let mut cache = SummaryCache::default();
+        for holder in &mut holders {
+            if !snapshot.revision.version.0.is_multiple_of(u64::from(holder.user.0) + 1) {
+                holder.apply_snapshot(&snapshot, &mut cache);
+            }
+        }
+    }
+}
+
+/// Changes the rights of a few talkers, and sometimes takes a channel across the size of a summary.
+fn generate_speaker_change() -> impl Strategy<Value = Vec<Operation>> {
+    (0..14, 0..TALKER_COUNT, 0..2usize).prop_map(|(kind, user, channel)| {
+        let (user, channel) = (user.to_string(), channel.to_string());
+        let crowd = (TALKER_COUNT..USER_COUNT).map(|index| index.to_string());
+        match kind {
+            0 | 1 => {
+                crowd.map(|user| Operation::join_channel(&user, &channel, kind == 0)).collect()
+            }
+            2..5 => vec![Operation::join_channel(&user, &channel, kind == 2)],
+            5..7 => vec![Operation::leave_channel(&user, &channel)],
+            7..9 => vec![Operation::mute_user(&user)],
+            9..12 => vec![Operation::unmute_user(&user)],
+            12 => vec![AddPatch { channels: vec!["0".into(), "1".into()] }.into()],
+            _ => vec![RemovePatch { channel }.into()],
+        }
+    })
+}
+
+#[test]
+fn a_roster_costs_a_few_bytes_and_an_individual_speaker_at_most_three() {
+    let mut snapshot = create_snapshot();
+    let add_speaker = |index| {
+        let user = format!("worker {index}");
+        [Operation::add_user(&user), Operation::join_channel(&user, "0", false)]
+    };
+    let measure_update = |snapshot: &Snapshot, base: Option<&Snapshot>| {
+        let base = base.and_then(|base| base.build_view(UserId(1)));
+        let view = snapshot.build_view(UserId(1)).unwrap();
+        view.diff_summarized(base.as_ref(), &mut SummaryCache::default()).encoded_len()
+    };
+    let first_size = measure_update(&snapshot, None);
+    for change in
+        [(0..9000).flat_map(add_speaker).collect(), Operation::mute_user("worker 7").into()]
+    {
+        let base = snapshot.clone();
+        snapshot = base.apply_change(&change).unwrap().snapshot;
+        assert!(measure_update(&snapshot, Some(&base)) < 24);
+        assert!(measure_update(&snapshot, None) < first_size + 16);
+    }
+    for index in 9000..9500 {
+        snapshot = snapshot.apply_change(&Change::from_iter(add_speaker(index))).unwrap().snapshot;
+    }
+    assert!(measure_update(&snapshot, None) < first_size + 100 + 3 * 500);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 32, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
@@ -101,6 +201,28 @@ proptest! {
             prop_assert_eq!(hashed.compute_content_hash(), HashedSnapshot::new(replica).compute_content_hash());
             check_views(&snapshot, &applied);
             snapshot = applied.snapshot;
+        }
+    }
+
+    #[test]
+    fn summaries_follow_any_changes(changes in vec(vec(generate_operation(), 1..3), 60)) {
+        check_summaries(changes);
+    }
+
+    #[test]
+    fn summaries_follow_channels_that_grow_and_shrink(changes in vec(generate_speaker_change(), 40)) {
+        check_summaries(changes);
+    }
+
+    #[test]
+    fn applies_a_corrupted_summary_to_an_error_or_a_usable_view(edits in vec(any::<(usize, u8)>(), 40)) {
+        let original = SummaryHolder::new(&create_snapshot(), UserId(1)).view.diff(None).encode_to_vec();
+        for (index, byte) in edits {
+            let mut bytes = original.clone();
+            bytes[index % original.len()] = byte;
+            if let Ok(Ok(view)) = ViewUpdate::decode(&*bytes).map(|update| View::apply_update(None, &update)) {
+                prop_assert_eq!(view.diff(None).get_revision(), view.revision);
+            }
         }
     }
 

@@ -16,4 +16,5 @@ mod spare_takeover;
 mod supervision;
 mod support;
 mod two_links;
+mod view_delivery;
 mod wan;

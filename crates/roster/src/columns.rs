@@ -11,9 +11,14 @@ pub const MAX_HEADER_ROW_COUNT: usize = 50;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Column {
     Name,
+    /// A name in two columns. They count only together, and if there is no `Name`.
+    GivenName,
+    FamilyName,
     Number,
     Site,
-    Channel { listen_only: bool },
+    Channel {
+        listen_only: bool,
+    },
     Ignored,
 }
 
@@ -23,9 +28,11 @@ impl Column {
         let letters: String =
             text.to_lowercase().chars().filter(|character| character.is_alphabetic()).collect();
         match letters.as_str() {
-            "name" | "user" | "username" | "navn" | "bruger" | "brugernavn" | "medarbejder" => {
-                Self::Name
-            }
+            "name" | "user" | "username" | "fullname" | "employeename" | "staffname" | "navn"
+            | "bruger" | "brugernavn" | "medarbejder" | "medarbejdernavn" | "fuldenavn"
+            | "fuldtnavn" => Self::Name,
+            "firstname" | "givenname" | "fornavn" | "fornavne" => Self::GivenName,
+            "lastname" | "familyname" | "surname" | "efternavn" => Self::FamilyName,
             // "No." and "Nr." usually count the rows.
             "number" | "employeenumber" | "employeeno" | "employeenr" | "employeeid"
             | "staffnumber" | "staffno" | "personnelnumber" | "nummer" | "medarbejdernummer"
@@ -51,10 +58,16 @@ impl Header {
     /// A Name, Number or Site header that is merged across columns denotes only the first of them.
     fn from_row(row_index: usize, row: &Row) -> Self {
         let columns = row.cells.iter().filter_map(|cell| match Column::from_header(&cell.text) {
-            Column::Name | Column::Number | Column::Site if cell.is_continuation => None,
-            kind => Some((cell.column, kind)),
+            kind @ (Column::Channel { .. } | Column::Ignored) => Some((cell.column, kind)),
+            kind => (!cell.is_continuation).then_some((cell.column, kind)),
         });
-        Self { row_index, columns: columns.collect() }
+        let mut header = Self { row_index, columns: columns.collect() };
+        let name_kinds = [Column::Name, Column::GivenName, Column::FamilyName];
+        if name_kinds.map(|kind| header.count_columns(kind)) != [0, 1, 1] {
+            let parts = header.columns.values_mut().filter(|kind| name_kinds[1..].contains(kind));
+            parts.for_each(|kind| *kind = Column::Ignored);
+        }
+        header
     }
 
     /// Picks the first row that can identify users and has the most known columns.
@@ -66,7 +79,7 @@ impl Header {
     }
 
     fn identifies_users(&self) -> bool {
-        self.count_columns(Column::Name) > 0
+        self.count_columns(Column::Name) + self.count_columns(Column::FamilyName) > 0
             || (self.count_columns(Column::Number) > 0
                 && self.columns.values().any(|kind| matches!(kind, Column::Channel { .. })))
     }

@@ -44,6 +44,23 @@ pub fn resembles_name(listed_name: &str, user: &User) -> bool {
     })
 }
 
+/// Ignores case, punctuation and a count, as in `I alt: 42`.
+fn is_total_label(name: &str) -> bool {
+    const LABELS: [&str; 9] = [
+        "total",
+        "totals",
+        "totalt",
+        "grandtotal",
+        "subtotal",
+        "sum",
+        "ialt",
+        "hovedtotal",
+        "antal",
+    ];
+    LABELS
+        .contains(&&*name.to_lowercase().replace(|character: char| !character.is_alphabetic(), ""))
+}
+
 impl<'a> Identity<'a> {
     pub fn from_entry(entry: &Entry, snapshot: &'a Snapshot, resolver: &NameResolver) -> Self {
         let name = resolver.resolve_reference(EntityKind::User, &entry.name);
@@ -53,6 +70,11 @@ impl<'a> Identity<'a> {
             Err(error) => return Self::Invalid(error.to_string()),
         };
         let is_unknown_name = matches!(by_name, Err(OperationError::UnknownName { .. }));
+        if is_unknown_name && is_total_label(&name) {
+            return Self::Invalid(format!(
+                "{name:?} is the label of a total, and no user; delete the row"
+            ));
+        }
         match (&entry.number, by_number, by_name) {
             (Some(number), Some(user), by_name) => {
                 let is_own_name = by_name.is_ok_and(|named| named.id == user.id)

@@ -245,8 +245,12 @@ fn is_header_row(row: &Row, header_texts: &HashSet<&str>) -> bool {
     }
     let mut cells = row.cells.iter().filter(|cell| header_texts.contains(&*cell.text));
     cells.clone().count() > 1
-        && cells
-            .any(|cell| matches!(Column::from_header(&cell.text), Column::Name | Column::Number))
+        && cells.any(|cell| {
+            matches!(
+                Column::from_header(&cell.text),
+                Column::Name | Column::FamilyName | Column::Number
+            )
+        })
 }
 
 /// Returns whether the first cell of a user's `row` takes a leading apostrophe, because the row would
@@ -291,6 +295,8 @@ fn parse_entry(
         }
         match kind {
             Column::Name => entry.name = text,
+            Column::GivenName => entry.name = format!("{text} {}", entry.name).trim().into(),
+            Column::FamilyName => entry.name = format!("{} {text}", entry.name).trim().into(),
             // A placeholder, such as "-" or "n/a".
             Column::Number if !text.contains(char::is_numeric) => {}
             Column::Number => entry.number = Some(remove_number_format(&text)),

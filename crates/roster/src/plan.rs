@@ -16,6 +16,8 @@ use crate::suggestion::NameIndex;
 use crate::{InvalidRoster, Membership, Roster, RosterPreview, RowIssue, UserChange};
 
 const MAX_LISTED_ISSUE_COUNT: usize = 100;
+/// Enough for 1,000 new users beside 10,000. Further new users get no `similar_user`.
+const MAX_COMPARISON_COUNT: usize = 10_000_000;
 
 /// Without these, an unknown name is an issue, so that a typing error creates nothing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -95,6 +97,7 @@ impl Roster {
             resolver,
             new_channels: HashMap::new(),
             indexes: Default::default(),
+            comparison_count: 0,
             operations: Vec::new(),
             invalid_rows: BTreeMap::new(),
             preview: RosterPreview {
@@ -173,6 +176,8 @@ struct Planner<'a> {
     number_rows: HashMap<String, usize>,
     /// Users, channels and sites.
     indexes: [NameIndex<'a>; 3],
+    /// Of new users' names with existing ones.
+    comparison_count: usize,
     operations: Vec<Operation>,
     preview: RosterPreview,
 }
@@ -242,6 +247,7 @@ impl Planner<'_> {
             row,
             user: name?,
             is_new: user.is_none(),
+            similar_user: self.find_similar_user(identity),
             mismatched_name: user
                 .filter(|user| entry.number.is_some() && !resembles_name(&entry.name, user))
                 .map(|_| entry.name.clone()),
@@ -348,20 +354,37 @@ impl Planner<'_> {
         None
     }
 
-    /// A user who has a row already is never suggested.
+    /// A user who has a row already is never suggested. If such a user is the most similar, another
+    /// must be a near match.
     fn suggest_name(&self, kind: EntityKind, name: &str) -> Option<String> {
         let (snapshot, [users, channels, sites]) = (self.snapshot, &self.indexes);
-        let is_unlisted = |name: &&str| !self.first_rows.contains_key(&fold_name(name));
-        match kind {
-            EntityKind::User => users.suggest_name(
-                name,
-                snapshot.iter_users(UserKind::Person).map(|user| &*user.name).filter(is_unlisted),
-            ),
+        let is_unlisted = |name: &str| !self.first_rows.contains_key(&fold_name(name));
+        let suggestion = match kind {
+            EntityKind::User => (users.suggest_name(name, iter_user_names(snapshot)))
+                .filter(|name| is_unlisted(name))
+                .or_else(|| users.find_near_match(name, iter_user_names(snapshot), is_unlisted)),
             EntityKind::Channel => channels
                 .suggest_name(name, snapshot.channels.values().map(|channel| &*channel.name)),
             _ => sites.suggest_name(name, snapshot.topology.sites.values().map(|site| &*site.name)),
-        }
+        };
+        suggestion.map(String::from)
     }
+
+    /// Returns an existing user whose name the new user of `identity` may be a typing error of.
+    fn find_similar_user(&mut self, identity: &Identity) -> Option<String> {
+        let Identity::Unknown(name) = identity else { return None };
+        self.comparison_count += self.snapshot.users.len();
+        if !self.options.create_users || self.comparison_count > MAX_COMPARISON_COUNT {
+            return None;
+        }
+        self.indexes[0]
+            .find_near_match(name, iter_user_names(self.snapshot), |_| true)
+            .map(String::from)
+    }
+}
+
+fn iter_user_names(snapshot: &Snapshot) -> impl Iterator<Item = &str> {
+    snapshot.iter_users(UserKind::Person).map(|user| &*user.name)
 }
 
 /// Applies those of `operations` that assign a name or a number, which may clash with another user's.

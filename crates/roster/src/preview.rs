@@ -41,6 +41,9 @@ pub struct UserChange {
     pub row: usize,
     pub user: String,
     pub is_new: bool,
+    /// For a new user: an existing one whose name differs only as by a typing error.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub similar_user: Option<String>,
     /// The employee number that the row assigns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub number: Option<String>,

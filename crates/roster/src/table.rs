@@ -192,7 +192,7 @@ pub fn read_csv(
 }
 
 /// Removes the escapes that keep a spreadsheet from rewriting text: `'07` and `="07"`.
-fn unescape_field(field: &str) -> &str {
+pub fn unescape_field(field: &str) -> &str {
     let literal = field.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"'));
     let unprefixed = field.strip_prefix('\'').filter(|rest| needs_formula_escape(rest));
     literal.filter(|text| !text.contains('"')).or(unprefixed).unwrap_or(field)

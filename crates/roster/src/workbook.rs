@@ -12,7 +12,7 @@ use crate::sheet_layout::{
 };
 use crate::table::{
     Cell, CellDefect, MAX_CELL_LENGTH, Row, Table, TableBuilder, check_limit, clip_text,
-    is_formula_error,
+    is_formula_error, unescape_field,
 };
 use crate::workbook_limits::check_workbook_limits;
 use crate::{MAX_ROW_COUNT, ParseRosterError};
@@ -83,7 +83,12 @@ fn format_cell(value: &DataRef, style: Option<&Style>) -> (String, Option<CellDe
     let format = style.and_then(|style| style.number_format.as_ref());
     let format_code = format.map_or("General", |format| &format.format_code);
     let format_code = Some(format_code).filter(|code| code.len() <= MAX_CELL_LENGTH);
-    let show_text = |text: &str| match clip_text(text) {
+    // A CSV export that is saved as a workbook keeps its escapes. An XLSX export has the text format.
+    let show_text = |text: &str| match clip_text(if format_code == Some("@") {
+        text
+    } else {
+        unescape_field(text)
+    }) {
         "" => Ok(String::new()),
         text => format_code.and_then(|code| format_text(text, code)).ok_or_else(|| text.into()),
     };

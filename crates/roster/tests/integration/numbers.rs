@@ -109,3 +109,59 @@ fn a_new_user_needs_a_name_with_a_letter_or_digit() {
         assert!(error.contains("row 3") && error.contains(expected), "{row}: {error}");
     }
 }
+
+#[test]
+fn a_csv_export_that_is_saved_as_a_workbook_changes_nothing() {
+    let snapshot = create_port();
+    let csv = String::from_utf8(export_roster(&snapshot, ExportFormat::Csv).unwrap()).unwrap();
+    assert!(csv.contains("'001234"));
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet();
+    for (line, row) in csv.trim_start_matches('\u{feff}').lines().zip(0..) {
+        sheet.write_row(row, 0, line.split(';')).unwrap();
+    }
+    let applied = apply_roster(&snapshot, &workbook.save_to_buffer().unwrap(), MATCH).unwrap();
+    assert_eq!(applied.revision, snapshot.revision);
+}
+
+#[test]
+fn a_name_may_have_two_columns_or_a_longer_header() {
+    for file in [
+        "Medarbejdernavn;Kanal\nIda Møller;B",
+        "Fornavn;Efternavn;Kanal\nIda;Møller;B",
+        "Last name,First name,Channel\nMøller,Ida,B",
+        "Fornavn;Navn;Efternavn;Kanal\nIda;Ida Møller;Møller;B",
+    ] {
+        let snapshot = apply_roster(&create_port(), file.as_bytes(), CREATE).unwrap();
+        assert_eq!(list_members(&snapshot), ["Ida Møller"], "{file}");
+    }
+}
+
+#[test]
+fn a_total_row_creates_no_user() {
+    for total in ["Total;1", "I alt: 1;", "SUM"] {
+        let file = format!("Navn;Kanal\nEva;B\n{total}");
+        let error = apply_roster(&create_port(), file.as_bytes(), CREATE).err().unwrap();
+        assert!(error.contains("row 3") && error.contains("label of a total"), "{error}");
+    }
+}
+
+#[test]
+fn a_near_match_is_never_replaced_by_another_person() {
+    let users = "Navn;Kanal\nIda Møller;A\nIda Kjær;A\nWorker 17;A";
+    let snapshot = apply_roster(&create_port(), users.as_bytes(), CREATE).unwrap();
+    let preview_rows = |rows: &str, options| {
+        let roster = Roster::parse(format!("Navn;Kanal\n{rows}").as_bytes(), None).unwrap();
+        roster.plan_change(&snapshot, options, |_| Ok(())).preview
+    };
+    for (rows, expected) in [
+        ("Ida Møler;B", Some("Ida Møller")),
+        ("Ida Møller;B\nIda Møler;B", None),
+        ("Ida Møller;B\nIda Møller;A", None),
+    ] {
+        assert_eq!(preview_rows(rows, MATCH).issues[0].suggestion.as_deref(), expected, "{rows}");
+    }
+    let changes = preview_rows("Ida Møler;B\nIda Holm;B\nWorker 18;B", CREATE).changes;
+    let hints = Vec::from_iter(changes.iter().map(|change| change.similar_user.as_deref()));
+    assert_eq!(hints, [Some("Ida Møller"), None, None]);
+}

@@ -176,6 +176,11 @@ fn format_preview(preview: &RosterPreview) -> String {
     for mismatch in preview.changes.iter().filter_map(|change| change.describe_name_mismatch()) {
         text += &format!("\n{mismatch}; it needs --confirm, and renames nobody");
     }
+    for change in &preview.changes {
+        let Some(similar) = &change.similar_user else { continue };
+        text +=
+            &format!("\nrow {} creates {:?}, which resembles {similar:?}", change.row, change.user);
+    }
     for line in &preview.cancelled_moves {
         text += &format!("\nif applied now, it cancels held-back {line}");
     }

@@ -140,3 +140,23 @@ cycle later, as a microphone would; only a physical loopback could confirm that.
 ## ALSA's `null` device
 
 It was listed like any other, has no clock, and made the client use three cores. It is no longer offered.
+
+## Stock ALSA
+
+With no sound server, `default` is `plug` over `softvol` and `dmix`, with one period of 1,024 samples. The client asked for 240, because cpal's range holds for
+all rates together, and did not start. It now asks the device after fixing the rate. But two such periods at each end would take more than the whole 60 ms.
+
+| Option | Decision |
+| --- | --- |
+| Share the card, and warn | Only if the card is busy |
+| Set `defaults.dmix.CARD.period_size` in the process's configuration | Not built: it has no effect once another program has opened `dmix`, and cpal frees that configuration |
+| Open `plughw` | Alone, it would ignore the user's `PCM` volume, and play louder than they set |
+| Open `plughw`, and apply the bypassed `softvol` gains in the callback | Chosen. Only for chains that neither filter nor route, and only if the period is shorter |
+
+On QEMU's HDA card with Debian's kernel, both directions then had a period of 240 samples, and 1,024 beside a running `aplay`. The emulator's timing says nothing about delay.
+
+`softvol` reports its lowest step as -51 dB, and plays silence there, so the threshold of -60 dB missed it. Its control also stays in the mixer when a stream
+bypasses the plugin. Software volumes are therefore read from the device's own chain, and left out of the mixer's product.
+
+A sound server reports some volumes twice: a stream's includes the sink's with `flat-volumes`, and a filter shows that of its master, or of its own stream.
+`pulse/gain.rs` counts each once. The server hides the flag for shared volumes, but such a filter's stream is not writable.

@@ -8,6 +8,4 @@
 
 **Fix.** Their product is.
 
-**Cost and limits.** With PulseAudio's `flat-volumes`, which is off by default, a stream's volume includes the device's, so the alarm starts at -30 dB.
-
 **Tests.** `a_muted_device_or_stream_or_an_all_zero_microphone_sounds_both_alarms`.

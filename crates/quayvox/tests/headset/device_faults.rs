@@ -212,3 +212,70 @@ fn an_alsa_plugin_that_blocks_leaks_no_threads() {
     });
     assert!(counts[5] <= counts[0] + 2, "known issue: the thread counts are {counts:?}");
 }
+
+/// Runs each step's `pactl` command on `server`, and checks whether the earpiece `filter` is lost then.
+fn check_earpiece_steps(
+    server: &SoundServer,
+    credentials: &std::path::Path,
+    steps: &[(&str, bool)],
+) {
+    let mut headset =
+        server.start_headset(credentials, "none", "--output pulse:filter --period-ms 20");
+    let mut was_lost = false;
+    for &(command, is_lost) in steps {
+        server.run_pactl(command);
+        if !was_lost && !is_lost {
+            // Four polls of the volumes.
+            std::thread::sleep(std::time::Duration::from_millis(600));
+        }
+        wait_until(&format!("is_earpiece_lost is {is_lost} after {command}"), || {
+            headset.get_status()["is_earpiece_lost"] == is_lost
+        });
+        was_lost = is_lost;
+    }
+}
+
+#[test]
+fn each_volume_between_the_client_and_the_card_counts_once() {
+    let (cluster, [anna]) = start_crew(1, ["anna"]);
+    for has_flat_volumes in [false, true] {
+        let configuration = format!("flat-volumes = {has_flat_volumes}");
+        let server = SoundServer::start_with_configuration(&cluster, &configuration);
+        for (module, target) in [
+            ("null-sink", "filter"),
+            ("remap-sink master=earpiece", "filter"),
+            ("remap-sink master=earpiece", "earpiece"),
+            ("virtual-sink master=earpiece use_volume_sharing=yes", "earpiece"),
+            ("virtual-sink master=earpiece use_volume_sharing=no", "filter"),
+        ] {
+            println!("{configuration}, {module}, {target}");
+            let index = server.run_pactl(&format!("load-module module-{module} sink_name=filter"));
+            // 20% is -42 dB, and 5% is -78 dB.
+            let steps = [
+                (&*format!("set-sink-volume {target} 20%"), false),
+                (&*format!("set-sink-volume {target} 5%"), true),
+                (&*format!("set-sink-volume {target} 100%"), false),
+                (&*format!("set-sink-mute {target} 1"), true),
+                (&*format!("set-sink-mute {target} 0"), false),
+            ];
+            check_earpiece_steps(&server, &anna, &steps);
+            server.run_pactl(&format!("unload-module {index}"));
+        }
+    }
+}
+
+#[test]
+fn a_muted_card_behind_a_pipewire_filter_is_a_fault() {
+    let (cluster, [anna]) = start_crew(1, ["anna"]);
+    let server = SoundServer::start_pipewire(&cluster);
+    server.add_device("card");
+    server.run_pactl("load-module module-remap-sink master=card sink_name=filter");
+    wait_until("the filter exists", || server.run_pactl("list short sinks").contains("filter"));
+    let steps = [
+        ("set-sink-volume card 20%", false),
+        ("set-sink-volume filter 20%", true),
+        ("set-sink-volume card 100%", false),
+        ("set-sink-mute card 1", true),
+    ];
+    check_earpiece_steps(&server, &anna, &steps);
+}

@@ -9,6 +9,7 @@ use quayvox_node::{Clock, Waker};
 use quayvox_protocol::time::LocalTime;
 use rtrb::{Consumer, Producer};
 
+use super::mixer::MixerState;
 use crate::sound::downmix::Downmixer;
 
 /// An output with no callback for this long is stalled: rendering into its ring stops, and the
@@ -47,6 +48,7 @@ pub struct Callback {
     pub reports: Producer<CallbackReport>,
     /// Set by each callback, and cleared by the supervisor.
     pub has_run: Arc<AtomicBool>,
+    pub mixer: Arc<MixerState>,
 }
 
 impl Callback {
@@ -58,9 +60,11 @@ impl Callback {
     ) where
         f32: FromSample<T>,
     {
-        let frames = data.chunks_exact(self.channel_count);
+        let (frames, gain) =
+            (data.chunks_exact(self.channel_count), self.mixer.get_bypassed_gain());
         let samples = frames.map(|frame| {
-            self.downmixer.mix_frame(frame.iter().map(|sample| sample.to_sample::<f32>()))
+            let samples = frame.iter().map(|sample| sample.to_sample::<f32>());
+            (gain * self.downmixer.mix_frame(samples)).clamp(-1.0, 1.0)
         });
         let transferred_count = samples.map_while(|sample| ring.push(sample).ok()).count();
         self.send_report(data.len() / self.channel_count, transferred_count, latency);
@@ -81,10 +85,10 @@ impl Callback {
             self.position += (0..ring.slots()).map_while(|_| ring.pop().ok()).count() as u64;
         }
         data.fill(T::EQUILIBRIUM);
-        let mut transferred_count = 0;
+        let (mut transferred_count, gain) = (0, self.mixer.get_bypassed_gain());
         for frame in data.chunks_exact_mut(self.channel_count) {
             let Ok(sample) = ring.pop() else { break };
-            frame.fill(T::from_sample(sample));
+            frame.fill(T::from_sample((gain * sample).clamp(-1.0, 1.0)));
             transferred_count += 1;
         }
         self.send_report(data.len() / self.channel_count, transferred_count, latency);
@@ -122,6 +126,7 @@ mod tests {
             last_output_time: None,
             reports,
             has_run: Arc::default(),
+            mixer: Arc::default(),
         };
         (callback, report_consumer)
     }

@@ -1,4 +1,4 @@
-//! Reads ALSA's configuration, to find the names that only lead to the PulseAudio plugin.
+//! Reads ALSA's configuration, to find the plugins behind a device name.
 
 use std::ffi::{CStr, CString};
 use std::ptr;
@@ -8,7 +8,7 @@ use alsa_sys::snd_config_t;
 use crate::sound::device::Direction;
 
 /// Ends a cycle of definitions.
-const MAX_NESTING_DEPTH: usize = 8;
+const MAX_NESTING_DEPTH: usize = 16;
 
 /// The arguments of the PulseAudio plugin. `None` selects the default.
 pub struct PulsePlugin {
@@ -16,29 +16,77 @@ pub struct PulsePlugin {
     pub device: Option<String>,
 }
 
+/// The mixer control of a `softvol` plugin.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct SoftwareControl {
+    /// An index or an id. `None` selects the card of the plugin's slave.
+    pub card: Option<String>,
+    pub name: String,
+    pub index: u32,
+}
+
+/// The plugins behind a device name, from the client to the card.
+#[derive(Default)]
+pub(super) struct PluginChain(Vec<ConfigTree>);
+
+impl PluginChain {
+    /// The chain is empty if `name` has no definition.
+    pub fn load(name: &str, direction: Direction) -> Self {
+        ConfigTree::load_root().map(|root| Self::trace(&root, name, direction)).unwrap_or_default()
+    }
+
+    fn trace(root: &ConfigTree, name: &str, direction: Direction) -> Self {
+        let find_slave = |plugin: &ConfigTree| {
+            let slave = match (plugin.get_type().as_str(), direction) {
+                ("asym", Direction::Input) => plugin.find_child(c"capture"),
+                ("asym", Direction::Output) => plugin.find_child(c"playback"),
+                _ => plugin.find_child(c"slave"),
+            };
+            root.resolve_name(c"pcm", root.resolve_name(c"pcm_slave", slave?)?.find_child(c"pcm")?)
+        };
+        let first = CString::new(name).ok().and_then(|name| root.find_definition(c"pcm", &name));
+        Self(std::iter::successors(first, find_slave).take(MAX_NESTING_DEPTH).collect())
+    }
+
+    /// Returns the last plugin, if each earlier one only converts formats or has one of `types`.
+    fn find_last_plugin(&self, types: &[&str]) -> Option<&ConfigTree> {
+        let (last, others) = self.0.split_last()?;
+        let is_allowed = |plugin: &ConfigTree| {
+            let plugin_type = plugin.get_type();
+            ["plug", "empty", "asym"].iter().chain(types).any(|name| *name == plugin_type)
+                && [c"ttable", c"bindings"].iter().all(|key| plugin.find_child(key).is_none())
+        };
+        others.iter().all(is_allowed).then_some(last)
+    }
+
+    /// Returns whether the plugins only share a card with other programs, and apply volumes.
+    pub fn is_shared_card(&self) -> bool {
+        let last = self.find_last_plugin(&["softvol", "dmix", "dsnoop"]);
+        last.is_some_and(|plugin| plugin.get_type() == "hw")
+            && self.0.iter().any(|plugin| matches!(plugin.get_type().as_str(), "dmix" | "dsnoop"))
+    }
+
+    pub fn collect_software_controls(&self) -> Vec<SoftwareControl> {
+        let plugins = self.0.iter().filter(|plugin| plugin.get_type() == "softvol");
+        let controls = plugins.filter_map(|plugin| {
+            let index = plugin.get_text(c"control.index").and_then(|text| text.parse().ok());
+            Some(SoftwareControl {
+                card: plugin.get_text(c"control.card"),
+                name: plugin.get_text(c"control.name")?,
+                index: index.unwrap_or(0),
+            })
+        });
+        controls.collect()
+    }
+}
+
 /// Returns `None` unless `name` is the PulseAudio plugin behind plugins that leave its audio unchanged.
 pub fn find_pulse_plugin(name: &str, direction: Direction) -> Option<PulsePlugin> {
-    let root = ConfigTree::load_root()?;
-    let mut definition = root.find_definition(&CString::new(name).ok()?)?;
-    for _ in 0..MAX_NESTING_DEPTH {
-        let slave_key = match (definition.get_string(c"type")?.as_str(), direction) {
-            ("pulse", _) => {
-                let [server, device] = [c"server", c"device"]
-                    .map(|key| definition.get_string(key).filter(|value| !value.is_empty()));
-                return Some(PulsePlugin { server, device });
-            }
-            ("plug" | "empty", _) => c"slave.pcm",
-            ("asym", Direction::Input) => c"capture.pcm",
-            ("asym", Direction::Output) => c"playback.pcm",
-            _ => return None,
-        };
-        let slave = definition.find_child(slave_key)?;
-        definition = match slave.as_c_str() {
-            Some(name) => root.find_definition(name)?,
-            None => slave,
-        };
-    }
-    None
+    let chain = PluginChain::load(name, direction);
+    let plugin = chain.find_last_plugin(&[]).filter(|plugin| plugin.get_type() == "pulse")?;
+    let [server, device] =
+        [c"server", c"device"].map(|key| plugin.get_text(key).filter(|value| !value.is_empty()));
+    Some(PulsePlugin { server, device })
 }
 
 /// Owns one reference to a configuration tree.
@@ -57,11 +105,19 @@ impl ConfigTree {
     }
 
     /// Follows aliases, and expands the arguments in `name`.
-    fn find_definition(&self, name: &CStr) -> Option<Self> {
+    fn find_definition(&self, section: &CStr, name: &CStr) -> Option<Self> {
         // SAFETY: `self` keeps its tree alive, and both strings end with NUL.
         Self::create_with(|tree| unsafe {
-            alsa_sys::snd_config_search_definition(self.0, c"pcm".as_ptr(), name.as_ptr(), tree)
+            alsa_sys::snd_config_search_definition(self.0, section.as_ptr(), name.as_ptr(), tree)
         })
+    }
+
+    /// Returns the definition that `node` names, or `node` if it is one.
+    fn resolve_name(&self, section: &CStr, node: Self) -> Option<Self> {
+        match node.as_c_str() {
+            Some(name) => self.find_definition(section, name),
+            None => Some(node),
+        }
     }
 
     fn find_child(&self, key: &CStr) -> Option<Self> {
@@ -84,8 +140,18 @@ impl ConfigTree {
         }
     }
 
-    fn get_string(&self, key: &CStr) -> Option<String> {
-        Some(self.find_child(key)?.as_c_str()?.to_string_lossy().into())
+    /// Returns a string or a number.
+    fn get_text(&self, key: &CStr) -> Option<String> {
+        let (child, mut number) = (self.find_child(key)?, 0);
+        // SAFETY: `child` keeps its tree alive, and `number` is valid for writing.
+        match unsafe { alsa_sys::snd_config_get_integer(child.0, &mut number) } {
+            0 => Some(number.to_string()),
+            _ => Some(child.as_c_str()?.to_string_lossy().into()),
+        }
+    }
+
+    fn get_type(&self) -> String {
+        self.get_text(c"type").unwrap_or_default()
     }
 }
 
@@ -93,5 +159,57 @@ impl Drop for ConfigTree {
     fn drop(&mut self) {
         // SAFETY: `self` owns this reference.
         unsafe { alsa_sys::snd_config_unref(self.0) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CONFIGURATION: &str = r#"
+        pcm_slave.card { pcm { type hw card 1 } }
+        pcm.shared { type dmix slave card }
+        pcm.stock {
+            type asym
+            playback.pcm {
+                type plug
+                slave.pcm { type softvol slave.pcm shared control { name Speech card 1 } }
+            }
+            capture.pcm { type plug slave.pcm { type dsnoop slave card } }
+        }
+        pcm.exclusive { type plug slave card }
+        pcm.left { type dmix slave card bindings [ 0 ] }
+        pcm.swapped { type plug slave.pcm shared ttable.0.1 1 }
+        pcm.filtered { type ladspa slave.pcm stock }
+        pcm.cycle { type plug slave.pcm cycle }"#;
+
+    fn trace_chain(name: &str, direction: Direction) -> PluginChain {
+        // SAFETY: `CONFIGURATION` outlives `input`, which is closed after its only use.
+        let root = ConfigTree::create_with(|tree| unsafe {
+            let (mut input, length) = (ptr::null_mut(), CONFIGURATION.len() as _);
+            alsa_sys::snd_input_buffer_open(&mut input, CONFIGURATION.as_ptr().cast(), length);
+            alsa_sys::snd_config_top(tree);
+            let result = alsa_sys::snd_config_load(*tree, input);
+            alsa_sys::snd_input_close(input);
+            result
+        });
+        PluginChain::trace(&root.unwrap(), name, direction)
+    }
+
+    #[test]
+    fn bypasses_only_plugins_that_share_a_card_and_keep_its_channels() {
+        assert!(trace_chain("stock", Direction::Output).is_shared_card());
+        assert!(trace_chain("stock", Direction::Input).is_shared_card());
+        for name in ["exclusive", "left", "swapped", "filtered", "cycle", "undefined"] {
+            assert!(!trace_chain(name, Direction::Output).is_shared_card(), "{name}");
+        }
+    }
+
+    #[test]
+    fn finds_the_software_volumes_of_one_direction_behind_any_plugin() {
+        let expected = SoftwareControl { card: Some("1".into()), name: "Speech".into(), index: 0 };
+        let controls = trace_chain("filtered", Direction::Output).collect_software_controls();
+        assert_eq!(controls, [expected]);
+        assert_eq!(trace_chain("filtered", Direction::Input).collect_software_controls(), []);
     }
 }

@@ -7,6 +7,7 @@ mod device;
 mod mixer;
 mod selection;
 mod sink;
+mod software_volume;
 mod source;
 mod supervisor;
 

@@ -1,11 +1,14 @@
 //! Lists devices, and picks a device and its stream format.
 
+use std::time::Duration;
+
+use alsa::ValueOr;
+use alsa::pcm::{Access, Format, HwParams, PCM};
 use anyhow::Context as _;
 use cpal::traits::{DeviceTrait, HostTrait};
-use cpal::{
-    BufferSize, Device, SampleFormat, StreamConfig, SupportedBufferSize, SupportedStreamConfigRange,
-};
+use cpal::{BufferSize, Device, SampleFormat, StreamConfig, SupportedStreamConfigRange};
 
+use super::definition::PluginChain;
 use crate::sound::device::{DEFAULT_DEVICE_NAME, DeviceOptions, DeviceSummary, Direction};
 
 /// In order of preference.
@@ -29,7 +32,7 @@ pub fn list_devices() -> anyhow::Result<Vec<DeviceSummary>> {
 }
 
 /// Matches `name` with each device's name and description, without regard to case.
-pub(super) fn find_device(name: &str, direction: Direction) -> anyhow::Result<Device> {
+fn find_device(name: &str, direction: Direction) -> anyhow::Result<Device> {
     let host = cpal::default_host();
     let has_name = |device: &Device| {
         summarize_device(device).is_some_and(|summary| {
@@ -46,11 +49,71 @@ pub(super) fn find_device(name: &str, direction: Direction) -> anyhow::Result<De
     device.context("no such device")
 }
 
-pub(super) fn select_format(
-    device: &Device,
+pub(super) struct Selection {
+    pub device: Device,
+    pub config: StreamConfig,
+    pub sample_format: SampleFormat,
+    /// The indexes of the card and of its device. `None` for a plugin with no card.
+    pub hardware: Option<(i32, u32)>,
+    /// Of the requested name, also if `bypasses_plugins`.
+    pub plugins: PluginChain,
+    pub bypasses_plugins: bool,
+}
+
+impl Selection {
+    pub fn get_period(&self) -> Duration {
+        let BufferSize::Fixed(length) = self.config.buffer_size else { return Duration::ZERO };
+        Duration::from_secs(length.into()) / self.config.sample_rate
+    }
+}
+
+/// Takes the card itself if it is free, and the plugins that share it have a period above
+/// `options.period_ms`. Those of stock ALSA have 21 ms. See `journal/sound-devices.md`.
+pub(super) fn select_device(
+    name: &str,
     direction: Direction,
     options: DeviceOptions,
-) -> anyhow::Result<(StreamConfig, SampleFormat)> {
+) -> anyhow::Result<Selection> {
+    let named = select_format(name, direction, options)?;
+    let is_slow = named.get_period() > Duration::from_millis(options.period_ms.into());
+    let hardware = named.hardware.filter(|_| is_slow && named.plugins.is_shared_card());
+    let direct = hardware.and_then(|(card, device)| {
+        select_format(&format!("plughw:CARD={card},DEV={device}"), direction, options).ok()
+    });
+    Ok(match direct.filter(|direct| direct.get_period() < named.get_period()) {
+        Some(direct) => Selection { plugins: named.plugins, bypasses_plugins: true, ..direct },
+        None => named,
+    })
+}
+
+/// Returns the supported period that is nearest to `length`. cpal's range is too wide, because it
+/// holds for all rates together.
+fn clamp_period(
+    pcm: &PCM,
+    (sample_rate, channel_count, sample_format): (u32, u16, SampleFormat),
+    length: u32,
+) -> alsa::Result<u32> {
+    let parameters = HwParams::any(pcm)?;
+    parameters.set_access(Access::RWInterleaved)?;
+    parameters.set_format(match sample_format {
+        SampleFormat::I16 => Format::s16(),
+        SampleFormat::I32 => Format::s32(),
+        _ => Format::float(),
+    })?;
+    parameters.set_rate(sample_rate, ValueOr::Nearest)?;
+    parameters.set_channels(channel_count.into())?;
+    // cpal buffers two periods. A plugin with no limit reports a negative one.
+    let limits = [parameters.get_period_size_max()?, parameters.get_buffer_size_max()? / 2];
+    let limits = limits.into_iter().filter(|limit| *limit > 0);
+    Ok(limits.fold(length as _, Ord::min).max(parameters.get_period_size_min()?) as u32)
+}
+
+fn select_format(
+    name: &str,
+    direction: Direction,
+    options: DeviceOptions,
+) -> anyhow::Result<Selection> {
+    let device = find_device(name, direction)?;
     let ranges: Vec<_> = match direction {
         Direction::Input => device.supported_input_configs()?.collect(),
         Direction::Output => device.supported_output_configs()?.collect(),
@@ -72,15 +135,25 @@ pub(super) fn select_format(
             )
         })
         .context("it has no 16-bit, 32-bit or float sample format; use its `plughw:` name")?;
-    let sample_rate = get_rate(&range);
-    let mut period = sample_rate * options.period_ms / 1000;
-    if let SupportedBufferSize::Range { min, max } = *range.buffer_size() {
-        period = period.max(min).min(max);
-    }
-    let config = StreamConfig {
-        channels: range.channels(),
-        sample_rate,
-        buffer_size: BufferSize::Fixed(period),
+    let (sample_rate, channels, sample_format) =
+        (get_rate(&range), range.channels(), range.sample_format());
+    let stream = match direction {
+        Direction::Input => alsa::Direction::Capture,
+        Direction::Output => alsa::Direction::Playback,
     };
-    Ok((config, range.sample_format()))
+    let id = device.id()?;
+    let pcm = PCM::new(id.id(), stream, true)?;
+    let length = sample_rate * options.period_ms / 1000;
+    // `clamp_period` fails for a card with the other byte order, which cpal converts.
+    let length =
+        clamp_period(&pcm, (sample_rate, channels, sample_format), length).unwrap_or(length);
+    let hardware = pcm.info().ok().map(|info| (info.get_card(), info.get_device()));
+    Ok(Selection {
+        config: StreamConfig { channels, sample_rate, buffer_size: BufferSize::Fixed(length) },
+        sample_format,
+        hardware: hardware.filter(|(card, _)| *card >= 0),
+        plugins: PluginChain::load(id.id(), direction),
+        bypasses_plugins: false,
+        device,
+    })
 }

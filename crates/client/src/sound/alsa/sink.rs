@@ -146,7 +146,7 @@ impl Sink for AlsaSink {
                 .device
                 .connection
                 .as_ref()
-                .is_some_and(|connection| connection.is_muted.load(Relaxed))
+                .is_some_and(|connection| connection.mixer.is_muted.load(Relaxed))
     }
 
     fn get_position(&self) -> u64 {
@@ -171,9 +171,9 @@ mod tests {
         let clock = DeviceClock::new(48_000);
         let converter = RateConverter::new(48_000, 48_000).unwrap();
         let (updates, update_receiver) = crossbeam_channel::bounded(1);
-        let (wake_position, is_muted) = Default::default();
+        let (wake_position, mixer) = Default::default();
         let connection =
-            Connection { ring, reports, clock, converter, position: 240, wake_position, is_muted };
+            Connection { ring, reports, clock, converter, position: 240, wake_position, mixer };
         updates.send(Some(connection)).unwrap();
         let mut sink = AlsaSink::new(AlsaDevice::new(update_receiver));
         for (index, millis) in (0..).zip([0, 5, 10, 360, 365, 370]) {

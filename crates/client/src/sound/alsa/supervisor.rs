@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use cpal::traits::{DeviceTrait, StreamTrait};
+use cpal::traits::StreamTrait;
 use cpal::{Device, FromSample, SampleFormat, SizedSample, Stream, StreamConfig};
 use crossbeam_channel::{Receiver, Sender};
 use quayvox_audio::SAMPLE_RATE;
@@ -13,8 +13,8 @@ use quayvox_client_core::DeviceClock;
 use rtrb::{Consumer, RingBuffer};
 
 use super::callback::{Callback, CallbackReport};
-use super::mixer::{find_mixer_name, spawn_mute_monitor};
-use super::selection::{find_device, select_format};
+use super::mixer::{MixerState, spawn_mixer_monitor};
+use super::selection::{Selection, select_device};
 use crate::context::Context;
 use crate::notice::Notice;
 use crate::sound::converter::RateConverter;
@@ -47,7 +47,7 @@ pub(super) struct Connection<Ring> {
     pub position: u64,
     /// Shared with `Callback::wake_position`.
     pub wake_position: Arc<AtomicU64>,
-    pub is_muted: Arc<AtomicBool>,
+    pub mixer: Arc<MixerState>,
 }
 
 /// Yields a connection each time that the device opens, and `None` each time that it is lost.
@@ -126,14 +126,13 @@ impl<Ring: RingEnd> Supervisor<Ring> {
     fn open_stream(&self) -> anyhow::Result<Stream> {
         // Keeps this thread's ALSA diagnostics off standard error, where they would garble the screen.
         let _diagnostics = alsa::Output::local_error_handler();
-        let device = find_device(&self.name, Ring::DIRECTION)?;
-        let (config, sample_format) = select_format(&device, Ring::DIRECTION, self.options)?;
+        let selection = select_device(&self.name, Ring::DIRECTION, self.options)?;
+        let Selection { ref device, config, sample_format, .. } = selection;
         let converter = match Ring::DIRECTION {
             Direction::Input => RateConverter::new(config.sample_rate, SAMPLE_RATE)?,
             Direction::Output => RateConverter::new(SAMPLE_RATE, config.sample_rate)?,
         };
-        let output_id = device.id().ok().filter(|_| Ring::DIRECTION == Direction::Output);
-        let mixer_name = output_id.and_then(|id| find_mixer_name(id.id()));
+        let mixer = spawn_mixer_monitor(&selection, Ring::DIRECTION);
         let (report_producer, reports) = RingBuffer::new(REPORT_CAPACITY);
         let wake_position = Arc::<AtomicU64>::default();
         let callback = Callback {
@@ -146,13 +145,23 @@ impl<Ring: RingEnd> Supervisor<Ring> {
             last_output_time: None,
             reports: report_producer,
             has_run: self.has_run.clone(),
+            mixer: mixer.clone(),
         };
         let (stream, ring) = match sample_format {
-            SampleFormat::I16 => Ring::build_stream::<i16>(&device, config, callback)?,
-            SampleFormat::I32 => Ring::build_stream::<i32>(&device, config, callback)?,
-            _ => Ring::build_stream::<f32>(&device, config, callback)?,
+            SampleFormat::I16 => Ring::build_stream::<i16>(device, config, callback)?,
+            SampleFormat::I32 => Ring::build_stream::<i32>(device, config, callback)?,
+            _ => Ring::build_stream::<f32>(device, config, callback)?,
         };
         stream.play()?;
+        let period_ms = selection.get_period().as_millis();
+        if period_ms > 2 * u128::from(self.options.period_ms) {
+            let message = format!(
+                "the {} device {:?} has a period of {period_ms} ms, so speech may be late; stop other programs that use its card",
+                Ring::DIRECTION.as_str(),
+                self.name
+            );
+            self.context.publish_notice(Notice::Log { message });
+        }
         let clock = DeviceClock::new(config.sample_rate);
         // If the engine thread has ended, the next update ends this thread.
         let _ = self.updates.send(Some(Connection {
@@ -162,7 +171,7 @@ impl<Ring: RingEnd> Supervisor<Ring> {
             converter,
             position: 0,
             wake_position,
-            is_muted: mixer_name.map(spawn_mute_monitor).unwrap_or_default(),
+            mixer,
         }));
         Ok(stream)
     }

@@ -154,6 +154,6 @@ pub fn open_stream(
         buffer_duration,
         unreported_latency: if omits_buffer { buffer_duration } else { Duration::ZERO },
     };
-    let monitor = StreamMonitor { device_name: device.name, direction, stream_index };
-    Ok(PulseStream::new(session.socket, description, monitor.spawn(device.gain))?)
+    let monitor = StreamMonitor { device_name: device.name.clone(), direction, stream_index };
+    Ok(PulseStream::new(session.socket, description, monitor.spawn(&device))?)
 }

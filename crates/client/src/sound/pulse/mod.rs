@@ -4,6 +4,7 @@
 //! thread and no callback. See `journal/sound-devices.md`.
 
 mod device;
+mod gain;
 mod handshake;
 mod monitor;
 mod session;

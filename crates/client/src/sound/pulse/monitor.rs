@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::thread;
 
-use super::session::{ServerSession, connect_socket};
+use super::gain::measure_gain;
+use super::session::{ServerDevice, ServerSession, connect_socket};
 use crate::sound::device::{Direction, MIN_AUDIBLE_GAIN, MUTE_POLL_INTERVAL};
 
 #[derive(Default)]
@@ -23,10 +24,10 @@ pub struct StreamMonitor {
 }
 
 impl StreamMonitor {
-    /// Updates the result on a thread, until the result is dropped. `device_gain` is the gain now.
-    pub fn spawn(self, device_gain: f32) -> Arc<StreamHealth> {
+    /// Updates the result on a thread, until the result is dropped.
+    pub fn spawn(self, device: &ServerDevice) -> Arc<StreamHealth> {
         let health = Arc::new(StreamHealth::default());
-        health.is_muted.store(device_gain < MIN_AUDIBLE_GAIN, Relaxed);
+        health.is_muted.store(device.is_muted || device.volume < MIN_AUDIBLE_GAIN, Relaxed);
         let weak_health = Arc::downgrade(&health);
         thread::spawn(move || {
             let _ = self.poll_server(&weak_health);
@@ -42,11 +43,13 @@ impl StreamMonitor {
         loop {
             thread::sleep(MUTE_POLL_INTERVAL);
             let device = session.find_device(self.device_name.clone(), self.direction)?;
-            let (device_index, gain) = session.find_stream(self.stream_index, self.direction)?;
-            let Some(health) = health.upgrade().filter(|_| device_index == device.index) else {
+            let stream = session.find_stream(self.stream_index, self.direction)?;
+            let Some(health) = health.upgrade().filter(|_| stream.device_index == device.index)
+            else {
                 return Ok(());
             };
-            health.is_muted.store(gain * device.gain < MIN_AUDIBLE_GAIN, Relaxed);
+            let gain = measure_gain(&mut session, &device, stream.volume);
+            health.is_muted.store(stream.is_muted || gain < MIN_AUDIBLE_GAIN, Relaxed);
         }
     }
 }

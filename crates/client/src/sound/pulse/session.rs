@@ -5,7 +5,9 @@ use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
 use anyhow::Context as _;
-use pulseaudio::protocol::{self, ChannelMap, ChannelVolume, Command, CommandReply};
+use pulseaudio::protocol::{
+    self, ChannelMap, ChannelVolume, Command, CommandReply, SinkFlags, SourceFlags,
+};
 
 use crate::sound::device::{Direction, START_TIMEOUT};
 
@@ -20,10 +22,51 @@ pub struct ServerDevice {
     pub index: u32,
     pub name: CString,
     pub channel_map: ChannelMap,
-    /// 0 if the device is muted.
-    pub gain: f32,
+    pub volume: f32,
+    pub is_muted: bool,
+    /// The volume of each of its streams includes `volume`.
+    pub has_flat_volume: bool,
+    /// A card applies `volume`, or a filter's own stream does.
+    pub delegates_volume: bool,
+    /// `None` for a card's device, and for a source.
+    pub filter_id: Option<FilterId>,
     /// The source carries what a sink plays.
     pub is_monitor: bool,
+}
+
+/// What a filter's sink and its own streams have in common.
+#[derive(PartialEq, Eq)]
+pub enum FilterId {
+    /// PipeWire's `node.link-group`.
+    LinkGroup(Vec<u8>),
+    Module(u32),
+}
+
+impl FilterId {
+    fn find(properties: &protocol::Props, module_index: Option<u32>) -> Option<Self> {
+        let group = properties.get_bytes(c"node.link-group");
+        group.map(|group| Self::LinkGroup(group.into())).or(module_index.map(Self::Module))
+    }
+}
+
+pub struct ServerStream {
+    pub device_index: u32,
+    pub volume: f32,
+    pub is_muted: bool,
+    pub is_volume_writable: bool,
+    pub filter_id: Option<FilterId>,
+}
+
+impl From<protocol::SinkInputInfo> for ServerStream {
+    fn from(info: protocol::SinkInputInfo) -> Self {
+        Self {
+            device_index: info.sink_index,
+            volume: convert_volume(&info.cvolume),
+            is_muted: info.muted,
+            is_volume_writable: info.volume_writable,
+            filter_id: FilterId::find(&info.props, info.owner_module_index),
+        }
+    }
 }
 
 pub struct ServerSession {
@@ -60,44 +103,78 @@ impl ServerSession {
         name: CString,
         direction: Direction,
     ) -> anyhow::Result<ServerDevice> {
-        let (index, name) = (None, Some(name));
-        let (index, name, channel_map, gain, is_monitor) = match direction {
+        self.query_device(None, Some(name), direction)
+    }
+
+    /// Exactly one of `index` and `name` must be set.
+    pub fn query_device(
+        &mut self,
+        index: Option<u32>,
+        name: Option<CString>,
+        direction: Direction,
+    ) -> anyhow::Result<ServerDevice> {
+        Ok(match direction {
             Direction::Input => {
                 let command = Command::GetSourceInfo(protocol::GetSourceInfo { index, name });
                 let info: protocol::SourceInfo = self.send_request(&command)?;
-                let gain = compute_gain(info.muted, &info.cvolume);
-                (
-                    info.index,
-                    info.name,
-                    info.channel_map,
-                    gain,
-                    info.monitor_of_sink_index.is_some(),
-                )
+                ServerDevice {
+                    index: info.index,
+                    name: info.name,
+                    channel_map: info.channel_map,
+                    volume: convert_volume(&info.cvolume),
+                    is_muted: info.muted,
+                    has_flat_volume: info.flags.contains(SourceFlags::FLAT_VOLUME),
+                    delegates_volume: info.flags.contains(SourceFlags::HW_VOLUME_CTRL),
+                    filter_id: None,
+                    is_monitor: info.monitor_of_sink_index.is_some(),
+                }
             }
             Direction::Output => {
                 let command = Command::GetSinkInfo(protocol::GetSinkInfo { index, name });
                 let info: protocol::SinkInfo = self.send_request(&command)?;
-                let gain = compute_gain(info.muted, &info.cvolume);
-                (info.index, info.name, info.channel_map, gain, false)
+                ServerDevice {
+                    index: info.index,
+                    name: info.name,
+                    channel_map: info.channel_map,
+                    volume: convert_volume(&info.cvolume),
+                    is_muted: info.muted,
+                    has_flat_volume: info.flags.contains(SinkFlags::FLAT_VOLUME),
+                    delegates_volume: info.flags.contains(SinkFlags::HW_VOLUME_CTRL),
+                    filter_id: FilterId::find(&info.props, info.owner_module_index)
+                        .filter(|_| !info.flags.contains(SinkFlags::HARDWARE)),
+                    is_monitor: false,
+                }
             }
-        };
-        Ok(ServerDevice { index, name, channel_map, gain, is_monitor })
+        })
     }
 
-    /// Returns the index of the device of the stream `index`, and the stream's own gain.
-    pub fn find_stream(&mut self, index: u32, direction: Direction) -> anyhow::Result<(u32, f32)> {
+    pub fn find_stream(
+        &mut self,
+        index: u32,
+        direction: Direction,
+    ) -> anyhow::Result<ServerStream> {
         Ok(match direction {
             Direction::Input => {
                 let info: protocol::SourceOutputInfo =
                     self.send_request(&Command::GetSourceOutputInfo(index))?;
-                (info.source_index, compute_gain(info.muted, &info.cvolume))
+                ServerStream {
+                    device_index: info.source_index,
+                    volume: convert_volume(&info.cvolume),
+                    is_muted: info.muted,
+                    is_volume_writable: info.volume_writable,
+                    filter_id: None,
+                }
             }
-            Direction::Output => {
-                let info: protocol::SinkInputInfo =
-                    self.send_request(&Command::GetSinkInputInfo(index))?;
-                (info.sink_index, compute_gain(info.muted, &info.cvolume))
-            }
+            Direction::Output => self
+                .send_request::<protocol::SinkInputInfo>(&Command::GetSinkInputInfo(index))?
+                .into(),
         })
+    }
+
+    pub fn list_playback_streams(&mut self) -> anyhow::Result<Vec<ServerStream>> {
+        let list: protocol::SinkInputInfoList =
+            self.send_request(&Command::GetSinkInputInfoList)?;
+        Ok(list.into_iter().map(Into::into).collect())
     }
 
     /// Reads no byte past the reply, because a stream's samples may follow it.
@@ -117,9 +194,9 @@ impl ServerSession {
     }
 }
 
-fn compute_gain(is_muted: bool, volume: &ChannelVolume) -> f32 {
-    let gains = volume.channels().iter().map(|volume| volume.to_linear());
-    if is_muted { 0.0 } else { gains.reduce(f32::max).unwrap_or(1.0) }
+/// Returns the linear gain of the loudest channel.
+fn convert_volume(volume: &ChannelVolume) -> f32 {
+    volume.channels().iter().map(|volume| volume.to_linear()).reduce(f32::max).unwrap_or(1.0)
 }
 
 pub fn create_properties() -> protocol::Props {

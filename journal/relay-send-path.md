@@ -17,6 +17,8 @@ CPU per pair on dispatch, in microseconds: the total, and in parentheses the par
 `__ip_select_ident` took 3.3% of the profile. `IP_PMTUDISC_PROBE` forbids fragmentation, so the kernel needs no identifier.
 By itself, on teams, it moved the in-process cost from 13.5-13.9 to 12.6-12.8 µs. That is more than the profile predicts,
 and processes differ by about 1 µs, so the true gain is probably smaller.
+A link with an MTU of 576 then lost each longer datagram, and played 51 to 73% of 16 talkers' frames. A worker now allows fragments from a datagram of over
+548 bytes until a batch has none, which keeps the gain for ordinary voice.
 
 Both bypass paths only send. Receiving on UDP sockets needs no XDP program, keeps the inbound firewall, and lets a classic
 BPF filter steer each datagram to its worker. Next hops come from the kernel over netlink, on a thread of their own. A worker

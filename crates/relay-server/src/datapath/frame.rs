@@ -9,6 +9,8 @@ use etherparse::{
 use quayvox_node::udp::VOICE_TRAFFIC_CLASS;
 
 const HOP_LIMIT: u8 = 64;
+/// Fits the IPv4 packet of 576 bytes that any link must carry. Routers may fragment a longer one.
+pub(super) const MAX_UNFRAGMENTED_SIZE: usize = 548;
 
 pub(super) type MacAddress = [u8; 6];
 
@@ -35,6 +37,11 @@ impl NextHop {
                 let mut header =
                     Ipv4Header::new(0, HOP_LIMIT, IpNumber::UDP, source, destination).ok()?;
                 header.dscp = IpDscp::try_new(VOICE_TRAFFIC_CLASS >> 2).ok()?;
+                if payload.len() > MAX_UNFRAGMENTED_SIZE {
+                    // The authentication tag at the end is as good as a random identifier.
+                    header.identification = u16::from_be_bytes(*payload.last_chunk()?);
+                    header.dont_fragment = false;
+                }
                 IpHeaders::Ipv4(header, Default::default())
             }
             (IpAddr::V6(source), IpAddr::V6(destination)) => {
@@ -75,4 +82,25 @@ pub(super) fn parse_frame(
     let payload = datagram.payload();
     let (offset, length) = (payload.as_ptr().addr() - frame.as_ptr().addr(), payload.len());
     Some((source, &mut frame[offset..][..length]))
+}
+
+#[cfg(test)]
+mod tests {
+    use etherparse::Ipv4HeaderSlice;
+
+    use super::*;
+
+    #[test]
+    fn routers_may_fragment_a_frame_that_exceeds_the_smallest_mtu() {
+        let destination = SocketAddr::from(([192, 0, 2, 2], 7400));
+        let (source_mac, destination_mac, source_ip) = ([2; 6], [4; 6], destination.ip());
+        let next_hop = NextHop { source_mac, destination_mac, source_ip, source_port: 7400 };
+        let headers = [548, 549].map(|length| {
+            let mut frame = [0; 1500];
+            next_hop.write_frame(destination, &vec![1; length], &mut frame).unwrap();
+            let header = Ipv4HeaderSlice::from_slice(&frame[Ethernet2Header::LEN..]).unwrap();
+            (header.total_len(), header.dont_fragment(), header.identification())
+        });
+        assert_eq!(headers, [(576, true, 0), (577, false, 0x0101)]);
+    }
 }

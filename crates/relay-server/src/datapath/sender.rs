@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::socket::{getsockopt, setsockopt, sockopt};
-use quayvox_node::udp::SendBatch;
+use quayvox_node::udp::{SendBatch, allow_fragmentation};
 use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
+use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 use smallvec::SmallVec;
 use socket2::Socket;
 
 use super::DatapathState;
+use super::frame::MAX_UNFRAGMENTED_SIZE;
 use super::next_hops::NextHopCache;
 
 /// Small enough that a worker reads its socket several times during a large fan-out.
@@ -53,12 +55,21 @@ pub struct Sender {
     batch: SendBatch,
     bypass: Option<Box<Bypass>>,
     counters: SendCounters,
+    /// Only from a long datagram until a batch has none, because the IP identifiers that fragments
+    /// need cost 3% of the CPU time.
+    allows_fragmentation: bool,
 }
 
 impl Sender {
     pub(super) fn new(socket: Arc<UdpSocket>) -> Self {
         let batch = SendBatch::new(SEND_BATCH_SIZE);
-        Self { socket, batch, bypass: None, counters: SendCounters::default() }
+        Self {
+            socket,
+            batch,
+            bypass: None,
+            counters: SendCounters::default(),
+            allows_fragmentation: false,
+        }
     }
 
     pub(super) fn set_bypass(
@@ -79,6 +90,28 @@ impl Sender {
 
     /// Sends up to `SEND_BATCH_SIZE` datagrams that `poll_transmit` writes, and returns their number.
     pub fn send(
+        &mut self,
+        now: LocalTime,
+        mut poll_transmit: impl FnMut(&mut [u8]) -> Option<Transmit>,
+    ) -> usize {
+        let (socket, mut is_allowed) = (self.socket.clone(), self.allows_fragmentation);
+        let mut has_long_datagram = false;
+        let count = self.send_batch(now, |buffer| {
+            let transmit = poll_transmit(buffer)?;
+            if transmit.length > MAX_UNFRAGMENTED_SIZE {
+                has_long_datagram = true;
+                is_allowed = is_allowed || allow_fragmentation(&socket).is_ok();
+            }
+            Some(transmit)
+        });
+        if is_allowed && count > 0 && !has_long_datagram {
+            is_allowed = set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::PROBE).is_err();
+        }
+        self.allows_fragmentation = is_allowed;
+        count
+    }
+
+    fn send_batch(
         &mut self,
         now: LocalTime,
         mut poll_transmit: impl FnMut(&mut [u8]) -> Option<Transmit>,

@@ -63,6 +63,11 @@ pub fn is_quic_datagram(datagram: &[u8]) -> bool {
     datagram.first().is_some_and(|&byte| byte >= 0x40)
 }
 
+/// A version negotiation has the version 0, and any packet type.
+fn is_initial_packet(datagram: &[u8]) -> bool {
+    matches!(datagram, [0xc0..=0xcf, 0, 0, 0, 1, ..])
+}
+
 /// One QUIC endpoint. Call `poll_transmit` until it returns `None` before each `poll_timeout`.
 pub struct QuicTransport {
     endpoint: Endpoint,
@@ -312,8 +317,11 @@ impl QuicTransport {
     ) {
         let Some(&handle) = self.handles.get(&connection) else { return };
         self.update_connection(now, handle, |connection, _| {
-            connection.redirect = Some((connection.quic.remote_address(), address));
-            connection.send_probe();
+            // A client accepts datagrams only from the address that it dialled.
+            if connection.quic.side().is_server() {
+                connection.redirect = Some((connection.quic.remote_address(), address));
+                connection.send_probe();
+            }
         });
     }
 
@@ -530,6 +538,11 @@ impl DatagramEndpoint for QuicTransport {
             Some(DatagramEvent::NewConnection(incoming)) => {
                 self.accept_queue.push(now, incoming);
                 self.accept_time = Some(now);
+            }
+            // A headset returns a Retry's token on both of its links, and it is valid for one. The
+            // refusal of the other copy would end the handshake.
+            Some(DatagramEvent::Response(_)) if is_initial_packet(&payload) => {
+                self.context.statistics.dropped_datagrams += 1
             }
             Some(DatagramEvent::Response(response)) => {
                 self.context.statistics.dropped_datagrams += 1;

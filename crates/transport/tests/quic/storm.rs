@@ -135,3 +135,33 @@ fn is_connected_during_flood(has_real_hosts: bool) -> bool {
         index >= CLIENT_INDEX && hosts[0].1.session.is_some()
     })
 }
+
+#[test]
+fn a_retry_token_that_returns_on_another_link_does_not_end_the_handshake() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let (now, mut buffer) = (LocalTime::MIN_START, [0; MAX_DATAGRAM_SIZE]);
+    let mut server = End::new(issue_credentials(&authority, RELAY), 2000, now);
+    let credentials = issue_credentials(&authority, HEADSET);
+    let mut deliver_datagrams = |sender: &mut End, source, receiver: &mut End| {
+        let mut count = 0;
+        while let Some(transmit) = sender.transport.poll_transmit(now, &mut buffer) {
+            receiver.transport.handle_datagram(now, source, &mut buffer[..transmit.length]);
+            count += 1;
+        }
+        count
+    };
+    // The first 32 clients fill the accept queue, so the last one gets a Retry.
+    let [.., mut client] = std::array::from_fn::<_, 33, _>(|index| {
+        let mut client = End::new(credentials.clone(), 1, now);
+        let command = TransportCommand::Connect { peer: RELAY, address: server.address };
+        client.transport.handle_command(now, command);
+        deliver_datagrams(&mut client, get_distinct_address(index as u16), &mut server);
+        client
+    });
+    let server_address = server.address;
+    assert!(deliver_datagrams(&mut server, server_address, &mut client) > 0);
+    assert!(deliver_datagrams(&mut client, get_distinct_address(99), &mut server) > 0);
+    deliver_datagrams(&mut server, server_address, &mut client);
+    client.collect_events();
+    assert_eq!(client.failure, None);
+}

@@ -5,6 +5,7 @@ mod emergency_problems;
 mod problems;
 #[cfg(test)]
 mod tests;
+mod unreached_relays;
 
 use std::sync::Arc;
 

@@ -10,6 +10,7 @@ use quayvox_protocol::machine::Timed;
 use quayvox_relay::{Coordinator, RelayEvent, RelayStatus, WorkerEvent};
 use quayvox_routing::Topology;
 
+use crate::kernel_limits::KernelLimitMonitor;
 use crate::mailbox::Mailbox;
 use crate::revision_log::RevisionLog;
 use crate::wake_limiter::{WakeLimiter, read_thread_cpu_time};
@@ -38,6 +39,7 @@ pub(crate) struct CoordinatorThread {
     pub revision_log: Option<RevisionLog>,
     pub renewal: Renewal,
     pub wake_limiter: WakeLimiter,
+    pub kernel_limits: KernelLimitMonitor,
     /// The topology of the last applied snapshot.
     pub topology: Arc<Topology>,
 }
@@ -53,6 +55,9 @@ impl CoordinatorThread {
                 is_draining = true;
                 tracing::info!("draining before exit");
                 self.coordinator.start_drain(self.clock.now());
+            }
+            if let Some(limits) = self.kernel_limits.sample_limits(self.clock.now()) {
+                self.coordinator.set_kernel_limits(limits);
             }
             self.exchange_with_workers();
             while let Some(event) = self.coordinator.poll_event() {
@@ -123,7 +128,7 @@ impl CoordinatorThread {
                     log.append_revisions(revisions, source, is_current);
                 }
             }
-            RelayEvent::HeadsetRoamed { connection, address } => {
+            RelayEvent::PeerRoamed { connection, address } => {
                 let transport = self.event_loop.get_transport();
                 transport.redirect_connection(self.clock.now(), connection, address);
             }

@@ -2,6 +2,7 @@
 
 mod coordinator;
 pub mod datapath;
+mod kernel_limits;
 mod load;
 mod mailbox;
 mod mesh;
@@ -31,6 +32,7 @@ use quayvox_relay::Coordinator;
 
 use crate::coordinator::{CoordinatorInput, CoordinatorThread};
 use crate::datapath::Datapath;
+use crate::kernel_limits::KernelLimitMonitor;
 use crate::mailbox::Mailbox;
 use crate::monitor::RelayMonitor;
 use crate::placement::Placement;
@@ -57,9 +59,11 @@ pub fn run_relay(config: &NodeConfig, privileges: Privileges) -> anyhow::Result<
     let revision_log = config.relay.revision_log.as_deref().map(RevisionLog::open).transpose()?;
     let (section, listen, worker_count) =
         (config.relay.clone(), settings.listen, settings.relay.worker_count);
-    let (datapath, sockets) = privileges.run_once(move || {
+    let (datapath, sockets, kernel_limits) = privileges.run_once(move || {
         let mut sockets = sockets::bind_socket_group(listen, worker_count)?;
-        anyhow::Ok((Datapath::open(&section, std::mem::take(&mut sockets.voice))?, sockets))
+        let kernel_limits = KernelLimitMonitor::new(sockets.voice.iter().chain([&sockets.quic]))?;
+        let datapath = Datapath::open(&section, std::mem::take(&mut sockets.voice))?;
+        anyhow::Ok((datapath, sockets, kernel_limits))
     })?;
     let (ports, datapath) = datapath.start()?;
     let mut event_loop = EventLoop::new(clock, sockets.quic, transport, disk)?;
@@ -124,6 +128,7 @@ pub fn run_relay(config: &NodeConfig, privileges: Privileges) -> anyhow::Result<
         workers,
         revision_log,
         wake_limiter: Default::default(),
+        kernel_limits,
         renewal,
         topology,
     }

@@ -21,8 +21,8 @@ pub enum RelayEvent {
     BecameCurrent,
     /// After `start_drain`: the process may exit.
     Drained,
-    /// A headset's newest authenticated datagram came from a new address.
-    HeadsetRoamed { connection: ConnectionId, address: SocketAddr },
+    /// A headset's or relay's newest authenticated datagram came from a new address.
+    PeerRoamed { connection: ConnectionId, address: SocketAddr },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -179,6 +179,7 @@ pub(crate) enum Observation {
     HeadsetDeparted(UserId, u8),
     TappedFrames(Vec<(StoredFrame, quayvox_protocol::recording::EvidenceLevel)>),
     TrunkChanged(NodeId, TrunkState),
+    TrunkRoamed(NodeId, SocketAddr),
     Traffic {
         worker_index: usize,
         traffic: WorkerTraffic,

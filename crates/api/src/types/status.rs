@@ -126,6 +126,8 @@ pub enum ProblemKind {
     RelayOverloaded,
     /// A relay's host repeatedly runs it too late for speech.
     RelayWakesLate,
+    /// A relay has met a limit of its host's kernel.
+    KernelLimit,
     NodeRecovering,
     DiskSlow,
     /// A recorder has space for less than 6 hours.

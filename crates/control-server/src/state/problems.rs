@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use jiff::Timestamp;
 use quayvox_api::types::{NodeHealth, NodeStatus, Problem, ProblemKind as Kind};
 use quayvox_protocol::datagram::MAX_SUPERVISED_HEADSETS;
-use quayvox_protocol::distribution::RelayHealth;
+use quayvox_protocol::distribution::{KernelLimit, RelayHealth};
 use quayvox_protocol::storage::DiskHealth;
 use quayvox_routing::{NodeId, Role, SiteId};
 
@@ -40,6 +40,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
             site.check_headsets(&mut problems);
         }
     }
+    super::unreached_relays::check_unreached_relays(state, &mut problems);
     // This remains of a headset outage once the relays have restarted.
     let has_sessions = nodes.iter().flat_map(|node| &node.load).any(|load| load.headset_count > 0);
     if !has_sessions && state.snapshot.users.values().any(|user| !user.headsets.is_empty()) {
@@ -160,6 +161,10 @@ fn check_node(state: &NodeState, node: &NodeStatus, problems: &mut Vec<Problem>)
                 Kind::RelayWakesLate,
                 "wakes too late for speech; check its host's load and its real-time priority",
             );
+        }
+        let limits = Vec::from_iter(health.kernel_limits().map(KernelLimit::describe));
+        if !limits.is_empty() {
+            add_problem(Kind::KernelLimit, &limits.join(". It "));
         }
     }
     for (kind, predicate) in collect_recorder_problems(state, node.id) {

@@ -5,7 +5,7 @@ use quayvox_api::types::{NodeHealth, ProblemKind as Kind};
 use quayvox_control::AlertRecord;
 use quayvox_protocol::access::{Alert, AlertId, ListenerStatistics};
 use quayvox_protocol::distribution::{
-    RelayHealth, RelayReport, RelayToControl, SessionReport, SessionReports,
+    KernelLimit, RelayHealth, RelayReport, RelayToControl, SessionReport, SessionReports,
 };
 use quayvox_routing::operation::{AddChannel, AddNode};
 use quayvox_routing::{Change, Lineage, NodeId, Operation, Snapshot};
@@ -92,6 +92,16 @@ fn late_wake_ups_and_overload_are_problems() {
         &state,
         &[(Kind::RelayOverloaded, "relay-3"), (Kind::RelayWakesLate, "relay-1")],
     );
+}
+
+#[test]
+fn the_kernel_limits_of_a_relay_are_one_problem_that_names_their_settings() {
+    let mut state = create_state();
+    let limits = [KernelLimit::NeighbourTable, KernelLimit::SocketBufferSize];
+    send_health(&mut state, 1, |health| health.kernel_limits = limits.map(Into::into).into());
+    assert_problems(&state, &[(Kind::KernelLimit, "relay-1")]);
+    let message = &state.build_status().problems[0].message;
+    assert!(message.contains("gc_thresh3") && message.contains("rmem_max"), "{message}");
 }
 
 #[test]

@@ -142,6 +142,43 @@ pub struct RelayHealth {
     pub gateway_certificate_hashes: Vec<bytes::Bytes>,
     #[prost(message, optional, tag = "60")]
     pub software_version: Option<crate::access::SoftwareVersion>,
+    /// It has been in service for 45 s, in which `has_reachable_headsets` has not changed.
+    #[prost(bool, tag = "71")]
+    pub is_occupancy_stable: bool,
+    /// Those that it has met in the last minute.
+    #[prost(enumeration = "KernelLimit", repeated, tag = "70")]
+    pub kernel_limits: Vec<i32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
+pub enum KernelLimit {
+    NeighbourTable = 1,
+    ConnectionTable = 2,
+    SocketBufferSize = 3,
+    ReceiveQueue = 4,
+}
+
+impl KernelLimit {
+    /// Returns a predicate whose subject is the relay.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::NeighbourTable => {
+                "cannot answer new headsets, because its host's neighbour table is full; raise \
+                 gc_thresh2 and gc_thresh3 in net.ipv4.neigh.default and net.ipv6.neigh.default"
+            }
+            Self::ConnectionTable => {
+                "loses new flows, because its host's connection tracking table is full; raise \
+                 net.netfilter.nf_conntrack_max"
+            }
+            Self::SocketBufferSize => {
+                "has socket buffers below 8 MiB; raise net.core.rmem_max and net.core.wmem_max to \
+                 8388608, and restart it"
+            }
+            Self::ReceiveQueue => {
+                "has lost datagrams in its kernel's receive queues; check its host's load"
+            }
+        }
+    }
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -7,13 +7,18 @@ use quayvox_protocol::distribution::RelayHealth;
 
 /// A trunk is reported once it is down in this many consecutive samples, which excludes a handshake.
 const MIN_DOWN_SAMPLE_COUNT: u32 = 3;
+/// Headsets return to a relay that has restarted within 40 s.
+const MIN_STABLE_SAMPLE_COUNT: u32 = 45;
 
 #[derive(Default)]
 pub(super) struct HealthSample {
+    /// Current, and not draining.
+    pub is_in_service: bool,
     pub is_disk_failing: bool,
     pub has_found_disk_damage: bool,
     pub heard_control_nodes: Vec<u32>,
     pub gateway_certificate_hashes: Vec<bytes::Bytes>,
+    pub kernel_limits: Vec<i32>,
     pub has_reachable_headsets: bool,
     /// Omits the headsets that return to another site's relays, as those in a fallback do.
     pub reachable_headset_count: u32,
@@ -52,6 +57,7 @@ impl Debouncer {
 pub(super) struct HealthDetector {
     /// Outlives the silent connections, which time out.
     outage: Option<HeadsetOutage>,
+    stable_sample_count: u32,
     sites: Debouncer,
     site_relays: Debouncer,
     limited_sites: Debouncer,
@@ -77,12 +83,18 @@ impl HealthDetector {
             let silent_count = silent_count.max(self.outage.map_or(0, |old| old.silent_count));
             self.outage = Some(HeadsetOutage { silent_count, reachable_count });
         }
+        let is_stable = sample.is_in_service
+            && sample.has_reachable_headsets == self.health.has_reachable_headsets;
+        self.stable_sample_count =
+            if is_stable { self.stable_sample_count.saturating_add(1) } else { 0 };
         let health = RelayHealth {
+            is_occupancy_stable: self.stable_sample_count >= MIN_STABLE_SAMPLE_COUNT,
             software_version: Some(quayvox_protocol::access::SoftwareVersion::CURRENT),
             is_disk_failing: sample.is_disk_failing,
             has_found_disk_damage: sample.has_found_disk_damage,
             heard_control_nodes: sample.heard_control_nodes,
             gateway_certificate_hashes: sample.gateway_certificate_hashes,
+            kernel_limits: sample.kernel_limits,
             has_reachable_headsets: sample.has_reachable_headsets,
             has_had_headsets: self.health.has_had_headsets || sample.has_reachable_headsets,
             lost_headset_count: self.outage.map_or(0, |outage| outage.silent_count),
@@ -136,8 +148,23 @@ mod tests {
     }
 
     #[test]
+    fn occupancy_is_stable_after_45_samples_in_service_with_no_change() {
+        let mut detector = HealthDetector::default();
+        let mut add_samples = |count, is_in_service, has_reachable_headsets| {
+            for _ in 0..count {
+                let sample = HealthSample { is_in_service, ..HealthSample::default() };
+                detector.add_sample(HealthSample { has_reachable_headsets, ..sample });
+            }
+            detector.get_health().is_occupancy_stable
+        };
+        assert!(!add_samples(100, false, false) && !add_samples(44, true, false));
+        assert!(add_samples(1, true, false) && !add_samples(1, true, true));
+    }
+
+    #[test]
     fn trunk_is_reported_after_three_consecutive_samples() {
         let mut detector = HealthDetector::default();
+        assert!(detector.add_sample(HealthSample::default()), "the first sample sets the version");
         let changes = [true, true, false, true, true, true, true, false].map(|is_down| {
             let unreachable_sites = Vec::from_iter(is_down.then_some(7));
             detector.add_sample(HealthSample { unreachable_sites, ..HealthSample::default() })

@@ -154,12 +154,13 @@ impl Coordinator {
                 self.record_departure(now, user, device_tag)
             }
             Observation::SessionRoamed(connection, address) => {
-                self.outbox.events.push_back(RelayEvent::HeadsetRoamed { connection, address });
+                self.outbox.events.push_back(RelayEvent::PeerRoamed { connection, address });
             }
             Observation::SessionExpired(connection) => {
                 self.record_session_timeout(connection);
                 self.close_connection(now, connection);
             }
+            Observation::TrunkRoamed(node, address) => self.redirect_peer(node, address),
             Observation::TrunkChanged(node, state) => self.update_trunk_state(now, node, state),
         }
         self.refresh_dirty_channels(now);

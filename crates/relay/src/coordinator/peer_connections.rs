@@ -1,5 +1,6 @@
 //! Opens, replaces and closes the connections to other relays, and dispatches their messages.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{Link, SessionAddress};
@@ -15,6 +16,7 @@ use super::peers::{MAX_CONGESTION_OUTAGE, Peer, PeerConnection, Scope};
 use super::timed_out_sessions::SILENCE_WINDOW;
 use super::timers::Timer;
 use super::{Coordinator, Handshake};
+use crate::RelayEvent;
 use crate::worker::{Instruction, TRUNK_WORKER, TrunkId, TrunkSetup, TrunkState};
 
 /// Connections that are established within this time of each other are duplicates.
@@ -211,6 +213,14 @@ impl Coordinator {
                 link: Link::new(&handshake.keys, SessionAddress::from_bits(hello.session)),
             };
             self.outbox.instruct_worker(TRUNK_WORKER, Instruction::SetTrunk(Box::new(setup)));
+        }
+    }
+
+    pub(super) fn redirect_peer(&mut self, node: NodeId, address: SocketAddr) {
+        if let Some(peer) = self.peers.by_node.get(&node).and_then(|peer| peer.connection.as_ref())
+        {
+            let connection = peer.handshake.connection;
+            self.outbox.events.push_back(RelayEvent::PeerRoamed { connection, address });
         }
     }
 

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayvox_protocol::distribution::{
-    RelayHealth, RelayReport, RelayToControl, STATUS_INTERVAL, SessionReport, SessionReports,
+    KernelLimit, RelayHealth, RelayReport, RelayToControl, STATUS_INTERVAL, SessionReport,
+    SessionReports,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
@@ -28,6 +29,7 @@ pub(super) struct Reports {
     pub health: HealthDetector,
     pub wall_clock_ms: Option<i64>,
     pub gateway_certificate_hashes: Vec<bytes::Bytes>,
+    kernel_limits: Vec<i32>,
     /// By worker index.
     pub traffic: BTreeMap<usize, WorkerTraffic>,
 }
@@ -45,6 +47,10 @@ impl Reports {
 }
 
 impl Coordinator {
+    pub fn set_kernel_limits(&mut self, limits: Vec<KernelLimit>) {
+        self.reports.kernel_limits = limits.into_iter().map(Into::into).collect();
+    }
+
     pub(super) fn report_session(&mut self, now: LocalTime, user: UserId, headset: HeadsetId) {
         self.reports.changed_sessions.insert((user, headset));
         self.schedule_report(now);
@@ -120,8 +126,10 @@ impl Coordinator {
             silent_headset_count += u32::from(!session.state.is_reachable);
         }
         HealthSample {
+            is_in_service: self.lifecycle.is_current() && !self.lifecycle.is_draining(),
             is_disk_failing: self.replica.store.has_failed(),
             gateway_certificate_hashes: self.reports.gateway_certificate_hashes.clone(),
+            kernel_limits: self.reports.kernel_limits.clone(),
             has_found_disk_damage: self.has_disk_damage_to_report(),
             heard_control_nodes: self.controls.iter_heard_nodes(now).map(|node| node.0).collect(),
             has_reachable_headsets: sessions.values().any(|session| session.state.is_reachable),

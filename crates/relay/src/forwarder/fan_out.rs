@@ -1,5 +1,7 @@
 //! The path of a received frame: gate, cache, listeners, other forwarders and trunks.
 
+use std::net::SocketAddr;
+
 use quayvox_protocol::datagram::{
     Deadline, Delivery, FrameId, HeaderCodec, Record, Stamp, SupervisionRecord,
 };
@@ -29,13 +31,17 @@ impl Forwarder {
     pub(super) fn receive_from_trunk(
         &mut self,
         now: LocalTime,
-        id: TrunkId,
+        (id, source): (TrunkId, SocketAddr),
         datagram: &mut [u8],
     ) -> Result<(), DropReason> {
         let Some(datagram) = self.create_trunk_receiver().open_datagram(now, id, datagram)? else {
             return Ok(());
         };
         let TrunkDatagram { trunk_index: index, clock, sent_at, records, .. } = datagram;
+        if datagram.is_newest_direct && self.trunks.trunks[index].follow_source(now, source) {
+            self.trunks.queue_heartbeat(now, index);
+            self.observations.push_back(Observation::TrunkRoamed(id.node, source));
+        }
         let origin = match self.trunks.trunks[index].remote_site {
             // Other sites send to each relay that has lost its mesh.
             Some(_) => Origin {

@@ -17,6 +17,8 @@ use crate::worker::{IngressRank, Readiness, TrunkId, TrunkSetup, TrunkState};
 
 /// After a reconnection, the previous keys send for this long, so that the peer has the new ones.
 const KEY_OVERLAP: Duration = Duration::from_millis(300);
+/// Two relays with two working paths would otherwise keep following each other.
+const MIN_ROAM_INTERVAL: Duration = Duration::from_secs(2);
 
 struct PreviousLink {
     generation: u8,
@@ -54,6 +56,7 @@ pub(super) struct Trunk {
     pub timer_at: Option<LocalTime>,
     pub reported_state: TrunkState,
     pub reported_failure: Option<bool>,
+    next_roam_at: LocalTime,
     incarnation: u64,
     link: Box<Link>,
     previous: Option<Box<PreviousLink>>,
@@ -87,6 +90,7 @@ impl Trunk {
             timer_at: None,
             reported_state: TrunkState::default(),
             reported_failure: None,
+            next_roam_at: now + MIN_ROAM_INTERVAL,
             incarnation: setup.incarnation,
             link: Box::new(setup.link),
             previous: None,
@@ -110,6 +114,19 @@ impl Trunk {
         self.id = setup.id;
         self.address = setup.address;
         self.headers.reset_contexts();
+    }
+
+    /// Adopts the `source` of the peer's newest datagram, which a NAT may have changed, and returns
+    /// whether it did. A copy from another host moves no trunk that works.
+    #[inline]
+    pub fn follow_source(&mut self, now: LocalTime, source: SocketAddr) -> bool {
+        let has_roamed = source != self.address
+            && (!self.is_directly_up()
+                || source.ip() == self.address.ip() && now >= self.next_roam_at);
+        if has_roamed {
+            (self.address, self.next_roam_at) = (source, now + MIN_ROAM_INTERVAL);
+        }
+        has_roamed
     }
 
     pub fn get_receiving_link(&mut self, generation: u8) -> Option<&mut Link> {

@@ -33,6 +33,8 @@ pub(super) struct TrunkDatagram<'a> {
     pub sent_at: PeerTime,
     pub records: Peekable<Records<'a>>,
     pub may_change_trunk_state: bool,
+    /// No later datagram has arrived, and no other relay carried it.
+    pub is_newest_direct: bool,
 }
 
 pub(super) struct TrunkReceiver<'a> {
@@ -149,6 +151,7 @@ impl TrunkReceiver<'_> {
             sent_at: opened.sent_at,
             records,
             may_change_trunk_state: needs_reply || heartbeat.is_some(),
+            is_newest_direct: opened.is_newest && routing.via.is_none(),
         }))
     }
 

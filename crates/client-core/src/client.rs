@@ -136,7 +136,7 @@ impl ClientCore {
             return;
         }
         self.stack.handle_timeout(now);
-        let HeadsetStack { engine, transport } = &mut self.stack;
+        let HeadsetStack { engine, transport, .. } = &mut self.stack;
         let Some(renewal) = &mut self.renewal else { return };
         renewal.synchronize(now, &self.controls.directory.topology, transport);
         if let Some(topology) = renewal.discover_topology(now, engine.is_link_up(now), transport) {

@@ -41,6 +41,8 @@ pub struct OutgoingDatagram {
     pub destination: SocketAddr,
     /// By `LinkIndex`.
     pub uses_link: [bool; 2],
+    /// It must be marked DSCP 0 instead of EF.
+    pub is_best_effort: bool,
     pub length: usize,
     pub bytes: [u8; MAX_DATAGRAM_SIZE],
 }
@@ -164,7 +166,14 @@ impl HostedClient {
             let (destination, length) = (transmit.destination, transmit.length);
             let links = stack.engine.select_links(now, &bytes[..length]);
             let uses_link = LinkIndex::ALL.map(|link| links.contains(&link));
-            return Some(OutgoingDatagram { destination, uses_link, length, bytes });
+            let is_best_effort = stack.is_last_transmit_best_effort();
+            return Some(OutgoingDatagram {
+                destination,
+                uses_link,
+                is_best_effort,
+                length,
+                bytes,
+            });
         }
         if self.phase == Phase::PoweringOff && stack.engine.is_power_off_complete(now) {
             stack.transport.close_all(now);

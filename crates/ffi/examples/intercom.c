@@ -44,6 +44,8 @@ static void send_datagrams(quayvox_headset *headset, int udp_socket) {
         if (datagram.destination.is_ipv6) continue;
         struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(datagram.destination.port)};
         memcpy(&address.sin_addr, datagram.destination.ip, 4);
+        int traffic_class = datagram.is_best_effort ? 0 : DSCP_EF << 2;
+        setsockopt(udp_socket, IPPROTO_IP, IP_TOS, &traffic_class, sizeof traffic_class);
         /* A failed send is a lost datagram, which the library repairs. */
         sendto(udp_socket, datagram.bytes, datagram.length, 0, (struct sockaddr *)&address, sizeof address);
     }
@@ -94,7 +96,6 @@ int main(int argument_count, char **arguments) {
         perror(earpiece ? "socket" : arguments[2]);
         return 1;
     }
-    setsockopt(udp_socket, IPPROTO_IP, IP_TOS, &(int){DSCP_EF << 2}, sizeof(int));
     setlinebuf(stdout);
 
     quayvox_options options = {.abi_version = QUAYVOX_ABI_VERSION, .credentials_path = arguments[1]};

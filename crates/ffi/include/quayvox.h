@@ -53,6 +53,7 @@ typedef struct {
 typedef struct {
     quayvox_address destination;
     bool uses_link[2]; /* Send it on each link whose entry is true. */
+    bool is_best_effort; /* Mark it DSCP 0, and any other EF (46). */
     size_t length;
     uint8_t bytes[QUAYVOX_MAX_DATAGRAM_SIZE];
 } quayvox_datagram;

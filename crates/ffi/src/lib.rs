@@ -131,8 +131,9 @@ pub unsafe extern "C" fn quayvox_poll_datagram(
     call_headset(headset, now_us, |headset| {
         check_not_null("datagram", datagram)?;
         let Some(next) = headset.poll_datagram() else { return Ok(0) };
-        let OutgoingDatagram { destination, uses_link, length, bytes } = next;
-        let next = Datagram { destination: destination.into(), uses_link, length, bytes };
+        let OutgoingDatagram { destination, uses_link, is_best_effort, length, bytes } = next;
+        let next =
+            Datagram { destination: destination.into(), uses_link, is_best_effort, length, bytes };
         // SAFETY: the crate's contract.
         unsafe { datagram.write(next) };
         Ok(1)

@@ -51,6 +51,7 @@ impl From<Address> for SocketAddr {
 pub struct Datagram {
     pub destination: Address,
     pub uses_link: [bool; 2],
+    pub is_best_effort: bool,
     pub length: usize,
     pub bytes: [u8; MAX_DATAGRAM_SIZE],
 }

@@ -46,6 +46,7 @@ int main(int argument_count, char **arguments) {
         assert(quayvox_get_deadline(headset, &now_us) == 0 && now_us < 10000000);
     assert(datagram.destination.ip[0] == 127 && !datagram.destination.is_ipv6);
     assert(datagram.uses_link[0] && !datagram.uses_link[1] && datagram.length > 0);
+    assert(datagram.is_best_effort);
 
     const quayvox_address *source = &datagram.destination;
     assert(quayvox_handle_datagram(headset, now_us, source, datagram.bytes, 0) == 0);

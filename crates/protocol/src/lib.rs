@@ -1,6 +1,7 @@
 //! Wire formats, and the interfaces between state machines and their I/O shells.
 
 pub mod access;
+pub mod best_effort;
 pub mod confinement;
 pub mod datagram;
 pub mod diskless;

@@ -33,6 +33,10 @@ pub trait DatagramEndpoint {
     fn handle_datagram(&mut self, now: LocalTime, source: SocketAddr, datagram: &mut [u8]);
     /// Writes the next datagram to `buffer`, which has at least `MAX_DATAGRAM_SIZE` bytes.
     fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit>;
+    /// Returns whether the latest result of `poll_transmit` must be sent with DSCP 0 instead of EF.
+    fn is_last_transmit_best_effort(&self) -> bool {
+        false
+    }
 }
 
 pub trait Persistent {

@@ -16,6 +16,7 @@ use crate::quic::is_quic_datagram;
 pub struct HeadsetStack<Engine> {
     pub engine: Engine,
     pub transport: QuicTransport,
+    is_last_transmit_best_effort: bool,
 }
 
 impl<Engine> HeadsetStack<Engine> {
@@ -24,7 +25,11 @@ impl<Engine> HeadsetStack<Engine> {
         credentials: &TlsCredentials,
         now: LocalTime,
     ) -> Result<Self, PkiError> {
-        Ok(Self { engine, transport: QuicTransport::new(credentials, now)? })
+        Ok(Self {
+            engine,
+            transport: QuicTransport::new(credentials, now)?,
+            is_last_transmit_best_effort: false,
+        })
     }
 }
 
@@ -40,7 +45,16 @@ impl<Engine: DatagramEndpoint + MessageEndpoint> DatagramEndpoint for HeadsetSta
 
     fn poll_transmit(&mut self, now: LocalTime, buffer: &mut [u8]) -> Option<Transmit> {
         self.transport.exchange_messages(now, &mut self.engine);
-        self.engine.poll_transmit(now, buffer).or_else(|| self.transport.poll_transmit(now, buffer))
+        let endpoints: [&mut dyn DatagramEndpoint; 2] = [&mut self.engine, &mut self.transport];
+        endpoints.into_iter().find_map(|endpoint| {
+            let transmit = endpoint.poll_transmit(now, buffer)?;
+            self.is_last_transmit_best_effort = endpoint.is_last_transmit_best_effort();
+            Some(transmit)
+        })
+    }
+
+    fn is_last_transmit_best_effort(&self) -> bool {
+        self.is_last_transmit_best_effort
     }
 }
 

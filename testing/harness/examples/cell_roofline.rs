@@ -23,6 +23,11 @@ struct Arguments {
 fn main() {
     let Arguments { headset_count, dispatch_talkers, assignments } = Arguments::parse();
     let mut medium = model::create_model(&assignments.join(" "), headset_count);
-    let workload = traffic::Workload { headset_count, dispatch_talkers, duration_s: 30 };
+    let workload = traffic::Workload {
+        headset_count,
+        dispatch_talkers,
+        duration_s: 30,
+        best_effort: traffic::BestEffortTraffic::Nothing,
+    };
     println!("{}", workload.run_with_overhead(&mut medium, MIN_VOICE_SIZE, false).on_time_percent);
 }

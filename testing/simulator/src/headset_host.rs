@@ -75,7 +75,7 @@ impl HeadsetHost {
     fn receive_packet(&mut self, now: HarnessTime, packet: Packet) {
         let Some((engine, shell)) = &mut self.process else { return };
         match packet.payload {
-            Payload::Voice(mut datagram) => {
+            Payload::Voice { mut datagram, .. } => {
                 engine.handle_datagram(shell.clock.to_local(now), packet.source, &mut datagram);
             }
             Payload::Segment(segment) => shell.handle_segment(now, packet.source, *segment),
@@ -135,7 +135,8 @@ impl HeadsetHost {
         self.agent.observe_engine(now, engine);
         for (destination, payload) in shell.outgoing.drain(..) {
             // An empty datagram is no voice, so it stands for the transport's.
-            let datagram: &[u8] = if let Payload::Voice(bytes) = &payload { bytes } else { &[] };
+            let datagram: &[u8] =
+                if let Payload::Voice { datagram, .. } = &payload { datagram } else { &[] };
             let links = engine.select_links(shell.clock.to_local(now), datagram);
             for (link, payload) in links.iter().zip(std::iter::repeat_n(payload, links.len())) {
                 let packet = Box::new(Packet {
@@ -168,6 +169,7 @@ fn wrap_packet(
         }),
         direction,
         byte_count,
+        is_best_effort: packet.payload.is_best_effort(),
         payload: packet,
     }
 }

@@ -51,7 +51,7 @@ impl ApiPacket {
 
 #[derive(Clone)]
 pub enum Payload {
-    Voice(Box<[u8]>),
+    Voice { datagram: Box<[u8]>, is_best_effort: bool },
     Segment(Box<Segment>),
     Api(Box<ApiPacket>),
 }
@@ -59,9 +59,18 @@ pub enum Payload {
 impl Payload {
     pub fn count_bytes(&self) -> usize {
         match self {
-            Self::Voice(datagram) => datagram.len(),
+            Self::Voice { datagram, .. } => datagram.len(),
             Self::Segment(segment) => segment.count_bytes(),
             Self::Api(_) => 0,
+        }
+    }
+
+    /// Returns whether it is marked DSCP 0 instead of EF, if it crosses a headset's link.
+    pub fn is_best_effort(&self) -> bool {
+        match self {
+            Self::Voice { is_best_effort, .. } => *is_best_effort,
+            Self::Segment(segment) => segment.is_best_effort,
+            Self::Api(_) => true,
         }
     }
 }
@@ -136,7 +145,7 @@ impl Network {
                 time_us = time.0,
                 from = HostId::from_address(packet.source).0,
                 to = HostId::from_address(packet.destination).0,
-                is_voice = matches!(packet.payload, Payload::Voice(_)),
+                is_voice = matches!(packet.payload, Payload::Voice { .. }),
                 size = packet.payload.count_bytes(),
                 delay_us = arrivals.clone().next().map(|arrival| arrival.micros_since(time)),
             );

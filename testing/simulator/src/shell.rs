@@ -74,8 +74,9 @@ impl Shell {
         while self.outgoing.len() < self.max_datagram_count
             && let Some(transmit) = machine.poll_transmit(self.clock.to_local(now), &mut buffer)
         {
-            self.outgoing
-                .push((transmit.destination, Payload::Voice(buffer[..transmit.length].into())));
+            let (datagram, is_best_effort) =
+                (buffer[..transmit.length].into(), machine.is_last_transmit_best_effort());
+            self.outgoing.push((transmit.destination, Payload::Voice { datagram, is_best_effort }));
         }
     }
 }

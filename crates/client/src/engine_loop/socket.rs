@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, SystemTime};
 
 use quayvox_headset::{Headset, LinkIndex};
-use quayvox_node::udp::ReceiveBatch;
+use quayvox_node::udp::{ReceiveBatch, send_datagram};
 use quayvox_node::{Clock, HeadsetStack};
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE};
 use quayvox_protocol::time::LocalTime;
@@ -65,7 +65,12 @@ impl ClientSockets {
             let links = stack.engine.select_links(now, datagram).iter();
             for socket in links.flat_map(|link| &self.sockets[*link as usize]) {
                 // A missing interface or a full buffer is packet loss.
-                let _ = socket.send_to(datagram, transmit.destination);
+                let _ = send_datagram(
+                    socket,
+                    transmit.destination,
+                    datagram,
+                    stack.is_last_transmit_best_effort(),
+                );
             }
         }
     }

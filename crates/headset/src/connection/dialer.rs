@@ -3,11 +3,13 @@
 
 use std::time::Duration;
 
+use quayvox_protocol::access::SESSION_TIMEOUT;
 use quayvox_protocol::datagram::LinkIndex;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, Node, NodeId, SiteId};
 
 use super::cell_sensor::MIN_PROBE_SILENCE;
+use super::dial_probe::DialProbe;
 use super::handshake_pacer::Service;
 use super::path::PING_INTERVAL;
 use super::session::SUSPICION_TIMEOUT;
@@ -152,10 +154,11 @@ impl Connections {
                 Some(self.sites.topology.nodes.get(relay)?.address)
             });
         }
+        self.update_dial_probes(now, outputs);
         let is_settled = is_complete && self.handshakes.is_empty();
         let poll_time = now + if is_settled { PING_INTERVAL } else { POLL_INTERVAL };
         self.handshakes
-            .iter_attach_times()
+            .iter_deadlines()
             .chain(self.line_sensor.poll_timeout(now))
             .chain(self.search.poll_timeout(now))
             .fold(poll_time, Ord::min)
@@ -471,7 +474,16 @@ impl Connections {
             }
             self.pacer.record_fallback(now, node);
         }
-        self.handshakes.start_attempt(now, relay, is_discovery, outputs);
+        let is_link_silent = self.is_site_silent(now);
+        let is_in_doubt = match self.find_session(node) {
+            Some(session) => !session.is_reset,
+            None => is_link_silent || self.handshakes.has_timed_out(node),
+        };
+        // Once all sessions have expired, attempts go one at a time, and each is needed.
+        let has_recent_contact = now - self.link.datagram_at < SESSION_TIMEOUT;
+        let probe = (is_in_doubt && has_recent_contact && !self.search.has_replied(now, node))
+            .then(|| DialProbe::new(now, relay, is_link_silent));
+        self.handshakes.start_attempt(now, relay, is_discovery, probe, outputs);
         true
     }
 }

@@ -1,11 +1,12 @@
 //! The attempts to connect and attach to a relay, from the dial to the session or the retry delay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use quayvox_protocol::access::{Attach, Attached, HeadsetMessage, RefusalReason};
-use quayvox_protocol::datagram::{Link, SessionAddress};
+use quayvox_protocol::datagram::{Link, LinkIndex, SessionAddress};
+use quayvox_protocol::machine::Transmit;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{
     CONNECT_TIMEOUT, ConnectionId, Identity, TransportCommand, VoiceKeys,
@@ -13,6 +14,7 @@ use quayvox_protocol::transport::{
 use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, Node, NodeId, Revision, SiteId};
 use rand::RngExt;
 
+use super::dial_probe::DialProbe;
 use super::path::Path;
 use super::{Connections, RelaySession, send_message};
 use crate::Event;
@@ -43,6 +45,8 @@ struct Attempt {
     is_discovery: bool,
     /// See `RelaySearch::is_dead`. Such an attempt counts towards no limit.
     is_relay_dead: bool,
+    /// Set while the handshake waits for the relay to answer a probe.
+    probe: Option<DialProbe>,
     /// Set once connected, while the reply to `Attach` is outstanding.
     handshake: Option<Handshake>,
 }
@@ -69,6 +73,8 @@ pub(super) struct Handshakes {
     /// At most one for each relay.
     attempts: Vec<Attempt>,
     retry_times: BTreeMap<NodeId, LocalTime>,
+    /// The relays whose latest attempt has timed out.
+    timed_out_relays: BTreeSet<NodeId>,
     /// A relay that is draining, and until when it is not dialled while the site has another.
     draining_relay: Option<(NodeId, LocalTime)>,
     next_local_index: u32,
@@ -92,9 +98,23 @@ impl Handshakes {
         self.attempts.iter().filter_map(|attempt| attempt.handshake.as_ref())
     }
 
-    pub fn iter_attach_times(&self) -> impl Iterator<Item = LocalTime> {
+    pub fn iter_deadlines(&self) -> impl Iterator<Item = LocalTime> {
         let pending = self.iter_connected().filter(|handshake| handshake.pending_attach.is_some());
-        pending.map(|handshake| handshake.attach_at)
+        let probes = self.attempts.iter().flat_map(|attempt| &attempt.probe);
+        pending.map(|handshake| handshake.attach_at).chain(probes.map(|probe| probe.due_at))
+    }
+
+    pub fn has_timed_out(&self, node: NodeId) -> bool {
+        self.timed_out_relays.contains(&node)
+    }
+
+    pub fn find_probe(&mut self, address: SocketAddr) -> Option<&mut DialProbe> {
+        let mut probes = self.attempts.iter_mut().flat_map(|attempt| &mut attempt.probe);
+        probes.find(|probe| probe.address == address)
+    }
+
+    pub fn write_probe(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        self.attempts.iter_mut().find_map(|attempt| attempt.probe.as_mut()?.write_probe(buffer))
     }
 
     pub fn count_attempts(&self, site: SiteId) -> usize {
@@ -169,24 +189,59 @@ impl Handshakes {
         now: LocalTime,
         relay: &Node,
         is_discovery: bool,
+        probe: Option<DialProbe>,
         outputs: &mut Outputs,
     ) {
         let &Node { id: node, site, address, .. } = relay;
+        if probe.is_none() {
+            start_handshake(node, address, outputs);
+        }
         self.attempts.push(Attempt {
             node,
             site,
             started_at: now,
             is_discovery,
             is_relay_dead: false,
+            probe,
             handshake: None,
         });
-        outputs
-            .commands
-            .push_back(TransportCommand::Connect { peer: Identity::Relay(node), address });
+        self.timed_out_relays.remove(&node);
     }
 }
 
+fn start_handshake(node: NodeId, address: SocketAddr, outputs: &mut Outputs) {
+    outputs.commands.push_back(TransportCommand::Connect { peer: Identity::Relay(node), address });
+}
+
 impl Connections {
+    /// Queues the probes and starts the handshakes that are due. An attempt whose probes get no
+    /// reply ends at `CONNECT_TIMEOUT`, as a handshake does.
+    pub(super) fn update_dial_probes(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        let links =
+            if self.backup.is_some() { &LinkIndex::ALL } else { LinkIndex::First.as_slice() };
+        let mut expired_relays = Vec::new();
+        self.handshakes.attempts.retain_mut(|attempt| {
+            let Some(probe) = &mut attempt.probe else { return true };
+            if probe.is_obsolete(&self.sessions) {
+                return false;
+            } else if probe.is_answered {
+                if let Some(probe) = attempt.probe.take_if(|probe| probe.due_at <= now) {
+                    attempt.started_at = now;
+                    start_handshake(attempt.node, probe.address, outputs);
+                }
+            } else if now - attempt.started_at >= CONNECT_TIMEOUT {
+                expired_relays.push(attempt.node);
+            } else {
+                probe.queue_probe(now, links, &self.sessions, &mut self.rng);
+            }
+            true
+        });
+        for relay in expired_relays {
+            let reason = format!("no handshake within {CONNECT_TIMEOUT:?}");
+            self.handle_connect_failed(now, relay, reason, outputs);
+        }
+    }
+
     pub(super) fn close_expired_handshake(&mut self, now: LocalTime, outputs: &mut Outputs) {
         let expired =
             self.handshakes.iter_connected().find(|handshake| handshake.expires_at <= now);
@@ -313,6 +368,7 @@ impl Connections {
             && attempt.as_ref().is_some_and(|attempt| attempt.site != self.sites.site);
         let has_timed_out =
             attempt.is_some_and(|attempt| now - attempt.started_at >= CONNECT_TIMEOUT);
+        self.handshakes.timed_out_relays.extend(has_timed_out.then_some(relay));
         if has_timed_out && !is_starting_fallback {
             self.search.record_timeout(relay, now - CONNECT_TIMEOUT);
             self.pacer.record_timeout();
@@ -397,6 +453,9 @@ impl Connections {
             if !std::mem::replace(&mut session.is_reset, true) {
                 session.path.request_ping(now);
                 self.next_timeout = now;
+                if let Some(probe) = self.handshakes.find_probe(source) {
+                    probe.handle_reset(now);
+                }
             }
         }
     }

@@ -18,6 +18,9 @@ use crate::{LinkQuality, RepairConfig};
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long with no datagram, the cause may be a collapse that no delay sample has shown.
 const COLLAPSE_SILENCE: Duration = Duration::from_secs(2);
+/// After this long with no datagram, the primary's pings stop backing off at the second value.
+const OUTAGE_SILENCE: Duration = Duration::from_millis(500);
+const OUTAGE_PING_INTERVAL: Duration = Duration::from_millis(200);
 /// Random loss seldom takes this many datagrams between two pings that are close together.
 const MIN_COLLIDED_COUNT: u32 = 3;
 /// Below the 100 ms of idle time after which a Linux radio dozes.
@@ -93,6 +96,9 @@ impl LocalLink {
         if opened.records.clone().any(|record| matches!(record, Ok(Record::Frame(_)))) {
             self.controller.delay_step.frame_received_at = now;
         }
+        if delay <= FRAME_DURATION && self.is_in_outage(now) {
+            self.controller.record_outage_end();
+        }
         self.estimator.record_order(now, delay, !opened.is_newest);
         self.estimator.record_excess_delay(now, delay);
         // A late datagram that another has overtaken was in no queue.
@@ -125,7 +131,7 @@ impl LocalLink {
             if path.get_unanswered_duration(now) < SUSPICION_TIMEOUT
                 && *overloaded_until <= path.pong_at
             {
-                self.controller.collisions.record_counts(now, counts);
+                self.controller.record_collision_counts(now, counts, &self.estimator);
             }
         }
         // Datagrams lost at attachment, or to a relay's fault or overload, are not link loss.
@@ -179,6 +185,11 @@ impl LocalLink {
         plan.is_fast && plan.level >= min_level
     }
 
+    /// Returns whether the link fell silent with no sign of congestion, which a collapse does not.
+    pub(super) fn is_in_outage(&self, now: LocalTime) -> bool {
+        now - self.datagram_at > OUTAGE_SILENCE && !self.was_congested
+    }
+
     /// Returns whether requests have gone unanswered for so long that a talker must send less.
     pub fn is_unresponsive(&self, now: LocalTime) -> bool {
         now - self.datagram_at > COLLAPSE_SILENCE && self.controller.is_exhausted()
@@ -194,6 +205,7 @@ impl LocalLink {
         &mut self,
         now: LocalTime,
         session: &RelaySession,
+        is_primary: bool,
         is_reported_failed: bool,
         rng: &mut SmallRng,
     ) -> Duration {
@@ -222,8 +234,12 @@ impl LocalLink {
         } else {
             silence / if is_eager { 3 } else { 1 }
         };
-        let interval =
-            interval.max(self.get_reply_delay() * 3).clamp(min_interval, self.get_ping_interval());
+        let max_interval = if is_primary && self.is_in_outage(now) {
+            OUTAGE_PING_INTERVAL
+        } else {
+            self.get_ping_interval()
+        };
+        let interval = interval.max(self.get_reply_delay() * 3).clamp(min_interval, max_interval);
         // Pings that have collided must not meet again.
         interval.mul_f32(rng.random_range(0.9..1.1))
     }

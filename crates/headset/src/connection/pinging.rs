@@ -340,15 +340,17 @@ impl Connections {
             let has_lost_relay = self.has_been_balanced
                 && (self.primary == Some(self.sessions[index].node) || !self.has_live_session(now));
             let session = &mut self.sessions[index];
+            let is_primary = self.primary == Some(session.node);
             let regular_at =
                 session.path.last_ping_at + self.link.get_free_ping_interval(&session.path);
             // Probes of the failed relays have used up the budget, and speech waits for this ping.
             let restores_speech =
                 has_lost_relay && !session.path.is_synchronized() && session.path.has_urgent_ping();
-            if (session.path.verified_until..regular_at).contains(&now)
+            let is_over_budget = (session.path.verified_until..regular_at).contains(&now)
                 && !restores_speech
-                && !self.link.controller.try_spend(now, Request::Ping)
-            {
+                && !self.link.controller.try_spend(now, Request::Ping);
+            let detects_return = is_primary && self.link.is_in_outage(now);
+            if is_over_budget && !detects_return {
                 session.path.next_ping_at = regular_at.min(now + 4 * PROBE_INTERVAL);
                 continue;
             }
@@ -359,8 +361,13 @@ impl Connections {
                 self.link.controller.outages.record_losses(1);
             }
             session.path.record_timeout(others, self.link.controller.get_plan().is_lossy);
-            let mut timeout =
-                self.link.plan_probe(now, session, others.is_failure_reported, &mut self.rng);
+            let mut timeout = self.link.plan_probe(
+                now,
+                session,
+                is_primary,
+                others.is_failure_reported,
+                &mut self.rng,
+            );
             // A slow attachment shows a queue on the line, which quick retries would prolong.
             if session.site != self.sites.site && !session.path.is_synchronized() {
                 timeout =

@@ -148,7 +148,7 @@ impl ArrivalEstimator {
 
     pub fn record_batching(&mut self, is_batched: bool) {
         self.remaining_batched_frames = if is_batched {
-            2 * RepairPolicy::MAX_FRAMES_PER_DATAGRAM
+            2 * RepairPolicy::LINE_FRAMES_PER_DATAGRAM
         } else {
             self.remaining_batched_frames.saturating_sub(1)
         };

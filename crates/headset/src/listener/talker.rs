@@ -96,7 +96,7 @@ impl Talker {
         // A batch's delay returns to 0 with its last frame; that of the talker's own buffer stays.
         let send_delay = stamp.get_next_send_delay();
         let max_delay = match self.capture_delay {
-            _ if send_delay >= FRAME_DURATION * RepairPolicy::MAX_FRAMES_PER_DATAGRAM.into() => {
+            _ if send_delay >= FRAME_DURATION * RepairPolicy::LINE_FRAMES_PER_DATAGRAM.into() => {
                 send_delay
             }
             None if plan.policy.frames_per_datagram <= 1 => send_delay,
@@ -141,7 +141,7 @@ impl Talker {
         {
             self.arrivals.record_first_copy(now, age, budget);
         }
-        let is_batched = plan.policy.frames_per_datagram > 1 && self.gate.bus == Bus::Normal
+        let is_batched = plan.policy.frames_per_datagram > 1 && self.gate.bus != Bus::Protected
             || stamp.get_next_send_delay() >= FRAME_DURATION;
         self.arrivals.record_batching(is_batched);
         let previous_limit = self.delay.limit;

@@ -21,7 +21,7 @@ const HOLD_TIME: Duration = Duration::from_secs(30);
 
 /// Unlike the link's estimator, it also counts the losses of a collapse.
 #[derive(Default)]
-pub(crate) struct CollisionDetector {
+pub(super) struct CollisionDetector {
     /// Of the uplink and the downlink.
     losses: [LossEstimator; 2],
     detected_at: LocalTime,
@@ -40,6 +40,10 @@ impl CollisionDetector {
         {
             self.detected_at = now;
         }
+    }
+
+    pub(super) fn get_downlink_loss(&self) -> f32 {
+        self.losses[1].get_ratio()
     }
 
     fn estimate_excess_loss(&self) -> f32 {

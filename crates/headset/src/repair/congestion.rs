@@ -32,6 +32,10 @@ const MAX_BATCH_DELAY: Duration = Duration::from_millis(3);
 /// The shares of datagrams with that delay at which a cell is busy, and at which batches do harm.
 const BUSY_SHARE: f32 = 0.03;
 const MAX_DELAYED_SHARE: f32 = 0.4;
+/// A datagram that waits this long at the access point is part of a burst to many listeners.
+const MAX_BURST_DELAY: Duration = Duration::from_millis(6);
+/// Silence, or the backlog of a stall, raises the level too, but gives a shorter `queued_duration`.
+const MIN_QUEUED_DURATION: Duration = Duration::from_millis(500);
 /// The `clean_duration` that ends every level, and the history of collapses.
 const MIN_CLEAN_DURATION: Duration = Duration::from_secs(15);
 /// The most time that one delay sample represents, so that silence does not count as clean.
@@ -52,7 +56,7 @@ pub enum CongestionLevel {
     Contended,
     /// The cell has collapsed. NACKs stop, and a datagram carries two frames.
     Congested,
-    /// That has not ended the collapse, so a datagram carries three frames.
+    /// That has not ended the collapse, so a datagram carries four frames.
     Saturated,
 }
 
@@ -79,6 +83,9 @@ pub(super) struct Congestion {
     pub is_busy: bool,
     /// Copies, NACKs and their answers would collide too.
     pub is_colliding: bool,
+    /// Talkers who cannot sense each other collide, in a cell with airtime to spare. Frames go in
+    /// pairs and as best effort, whose longer backoff separates them, and get no repair.
+    pub has_hidden_peers: bool,
 }
 
 /// What a headset learns about its link.
@@ -115,6 +122,12 @@ pub(super) struct CongestionDetector {
     delay_sampled_at: LocalTime,
     /// The latest datagram whose delay the link's jitter does not explain.
     delayed_at: LocalTime,
+    /// The latest datagram that was delayed by over `MAX_BURST_DELAY`.
+    queued_at: LocalTime,
+    /// The time with such datagrams since the level became `Saturated`.
+    queued_duration: Duration,
+    /// When `Saturated` last ended, if `queued_duration` had confirmed it.
+    relieved_at: LocalTime,
     /// The share of recent datagrams that were delayed by over `MAX_BATCH_DELAY`, and their number.
     delayed_share: f32,
     delay_sample_count: f32,
@@ -138,6 +151,9 @@ impl CongestionDetector {
             clean_duration: Duration::ZERO,
             delay_sampled_at: LocalTime::default(),
             delayed_at: LocalTime::default(),
+            queued_at: LocalTime::default(),
+            queued_duration: Duration::ZERO,
+            relieved_at: LocalTime::default(),
             delayed_share: 0.0,
             delay_sample_count: 30.0,
             uplink_loss: 0.0,
@@ -193,6 +209,12 @@ impl CongestionDetector {
         }
         if link.is_latest_delayed() {
             self.delayed_at = now;
+        }
+        if link.get_latest_excess_delay() > MAX_BURST_DELAY {
+            let elapsed = now - std::mem::replace(&mut self.queued_at, now);
+            if self.level == CongestionLevel::Saturated {
+                self.queued_duration += elapsed.min(MIN_QUEUED_DURATION / 4);
+            }
         }
         self.update_recovery(now, link.get_latest_excess_delay());
         if link.get_queueing_delay() > FRAME_DURATION {
@@ -267,19 +289,34 @@ impl CongestionDetector {
         if elapsed > max_sign_interval {
             self.collapse_started_at = now;
         }
-        let is_unrelieved = now - self.collapse_started_at > RECOVERY_TIME;
+        let is_unrelieved =
+            now - self.collapse_started_at > RECOVERY_TIME || self.has_recent_saturation(now);
         self.raise_level(
             now,
             if is_unrelieved { CongestionLevel::Saturated } else { CongestionLevel::Congested },
         );
     }
 
+    /// Ends the batches that silence alone has caused.
+    pub fn record_outage_end(&mut self) {
+        (self.level, self.uplink_loss) = (self.level.min(CongestionLevel::Contended), 0.0);
+    }
+
     pub fn is_collapsed(&self, now: LocalTime) -> bool {
         now - self.collapsed_at < RECOVERY_TIME
     }
 
+    /// The cause of a saturation, such as a talker to a large channel, usually returns after a pause.
+    fn has_recent_saturation(&self, now: LocalTime) -> bool {
+        now - self.relieved_at < LONG_HOLD_TIME
+    }
+
     pub fn has_recent_delay(&self, now: LocalTime) -> bool {
         now - self.delayed_at < RECOVERY_TIME
+    }
+
+    pub fn is_mostly_delayed(&self) -> bool {
+        self.delayed_share > MAX_DELAYED_SHARE
     }
 
     fn is_often_delayed(&self) -> bool {
@@ -314,10 +351,13 @@ impl CongestionDetector {
         while self.get_hold_end(now, link).is_some_and(|time| time <= now)
             && link.get_latest_excess_delay() <= FRAME_DURATION
         {
+            if std::mem::take(&mut self.queued_duration) >= MIN_QUEUED_DURATION {
+                self.relieved_at = now;
+            }
             self.level = CongestionLevel::ALL[self.level as usize - 1];
         }
         // A standing queue makes a link seem slower, but unlike a weak signal it loses little.
-        let loss = if self.delayed_share > MAX_DELAYED_SHARE {
+        let loss = if self.is_mostly_delayed() {
             estimate_downlink_loss(link)
         } else {
             estimate_repairable_loss(link)
@@ -328,14 +368,12 @@ impl CongestionDetector {
         let is_busy = self.is_often_delayed() && (is_fast(link) || has_queued);
         let history = if !self.is_recurrent(now) || !self.is_medium_shared(now, link) {
             CollapseHistory::Rare
-        } else if self.collapsed_duration > CHRONIC_DURATION
-            || self.delayed_share > MAX_DELAYED_SHARE
-        {
+        } else if self.collapsed_duration > CHRONIC_DURATION || self.is_mostly_delayed() {
             CollapseHistory::Chronic
         } else {
             CollapseHistory::Recurrent
         };
-        Congestion { level: self.level, history, is_busy, is_colliding: false }
+        Congestion { level: self.level, history, is_busy, ..Congestion::default() }
     }
 
     /// On a slow link with no repeated collisions, delay is the link's own, and sending less does not help.
@@ -350,7 +388,20 @@ impl CongestionDetector {
             CongestionLevel::Congested => self.needs_lasting_batches(now, link),
             CongestionLevel::Saturated => false,
         };
-        let hold_time = if is_harmless { LONG_HOLD_TIME } else { SHORT_HOLD_TIME };
-        Some(self.sign_times[self.level as usize] + hold_time.mul_f32(self.hold_factor))
+        let sign_at = self.sign_times[self.level as usize];
+        let long_end = sign_at + LONG_HOLD_TIME.mul_f32(self.hold_factor);
+        if is_harmless {
+            return Some(long_end);
+        }
+        // Batches remove the signs of a collapse, but not the long bursts that would cause it again.
+        let is_batching = self.level >= CongestionLevel::Congested;
+        let latest_at = if is_batching { sign_at.max(self.queued_at) } else { sign_at };
+        let hold_time =
+            if self.level == CongestionLevel::Saturated && self.has_recent_saturation(sign_at) {
+                RECOVERY_TIME
+            } else {
+                SHORT_HOLD_TIME
+            };
+        Some(long_end.min(latest_at + hold_time.mul_f32(self.hold_factor)))
     }
 }

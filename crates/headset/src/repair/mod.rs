@@ -5,12 +5,13 @@ mod budget;
 mod collisions;
 mod congestion;
 mod delay_step;
+mod hidden_peers;
 mod outages;
 mod plan;
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::estimator::LinkEstimator;
+use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator};
 use quayvox_protocol::datagram::{Deadline, RepairPolicy};
 use quayvox_protocol::time::LocalTime;
 
@@ -24,6 +25,7 @@ use budget::Budget;
 use collisions::CollisionDetector;
 use congestion::{Congestion, CongestionDetector};
 use delay_step::DelayStepDetector;
+use hidden_peers::HiddenPeerDetector;
 use outages::OutageDetector;
 
 /// Whether the link's datagrams also cross the line to another site, as a whole site's then do.
@@ -46,7 +48,8 @@ pub(crate) struct RepairController {
     /// The end of the primary's latest overload.
     pub overloaded_until: LocalTime,
     congestion: CongestionDetector,
-    pub collisions: CollisionDetector,
+    collisions: CollisionDetector,
+    hidden_peers: HiddenPeerDetector,
     pub delay_step: DelayStepDetector,
     pub outages: OutageDetector,
     budget: Budget,
@@ -67,6 +70,7 @@ impl RepairController {
             overloaded_until: LocalTime::default(),
             congestion: CongestionDetector::new(seed),
             collisions: CollisionDetector::default(),
+            hidden_peers: HiddenPeerDetector::default(),
             delay_step: DelayStepDetector::default(),
             outages: OutageDetector::default(),
             budget: Budget::default(),
@@ -78,6 +82,19 @@ impl RepairController {
 
     pub fn get_plan(&self) -> &RepairPlan {
         &self.plan
+    }
+
+    /// Adds a path's uplink and downlink `counts`, unless an outage or an overload explains them.
+    pub fn record_collision_counts(
+        &mut self,
+        now: LocalTime,
+        counts: [DatagramCounts; 2],
+        link: &LinkEstimator,
+    ) {
+        self.collisions.record_counts(now, counts);
+        if !link.has_recent_long_queue(now) {
+            self.hidden_peers.record_counts(now, counts[0], self.collisions.get_downlink_loss());
+        }
     }
 
     pub fn record_observation(
@@ -97,6 +114,11 @@ impl RepairController {
             }
             _ => {}
         }
+    }
+
+    /// Call it when a datagram with no queueing delay ends an outage.
+    pub fn record_outage_end(&mut self) {
+        self.congestion.record_outage_end();
     }
 
     /// After a step in the delay, the estimates start again, like those of a new link.
@@ -132,6 +154,11 @@ impl RepairController {
         let mut congestion = self.congestion.update_level(now, link);
         // On a fast link, a NACK makes the talker shift its frames in time.
         congestion.is_colliding = !plan::is_fast(link) && self.collisions.is_colliding(now);
+        // Behind a queue, the cell is saturated, and best effort would starve.
+        congestion.has_hidden_peers = self.hidden_peers.has_hidden_peers(now)
+            && plan::is_fast(link)
+            && !self.congestion.is_mostly_delayed()
+            && !link.has_recent_long_queue(now);
         if self.line != LineUse::Unused {
             // The queue is the line's, and the relay removes it by shedding ordinary speech.
             congestion = Congestion { level: CongestionLevel::Contended, ..Congestion::default() };
@@ -146,7 +173,7 @@ impl RepairController {
                 self.plan.nack_phase,
             );
             if self.line != LineUse::Unused {
-                self.plan.policy.frames_per_datagram = RepairPolicy::MAX_FRAMES_PER_DATAGRAM;
+                self.plan.policy.frames_per_datagram = RepairPolicy::LINE_FRAMES_PER_DATAGRAM;
                 self.plan.is_line_full = self.line == LineUse::Full;
                 // A single round starts late enough not to request a frame that only waits for its batch.
                 if self.plan.is_line_full {

@@ -32,6 +32,8 @@ pub(crate) struct RepairPlan {
     pub is_fast: bool,
     pub(super) is_busy: bool,
     pub has_collisions: bool,
+    /// See `Congestion::has_hidden_peers`.
+    pub has_hidden_peers: bool,
     /// The unanswered requests in a row that the link's loss explains.
     pub(super) request_capacity: f32,
     /// The datagrams that carry each uplink frame. They alternate between primary and standby.
@@ -131,7 +133,7 @@ impl RepairPlan {
         max_transit: Duration,
         nack_phase: f32,
     ) -> Self {
-        let Congestion { level, history, is_busy, is_colliding } = congestion;
+        let Congestion { level, history, is_busy, is_colliding, has_hidden_peers } = congestion;
         let measured = link.get_round_trip().unwrap_or_default();
         let p50 = measured.p50.max(MIN_ROUND_TRIP);
         // One stall delays a run of probes, so the tail is bounded by a multiple of the median.
@@ -147,10 +149,11 @@ impl RepairPlan {
         // In a busy cell, a little loss comes from collisions, which repair would multiply.
         let is_lossy = loss >= LOW_LOSS && (!is_busy || estimate_downlink_loss(link) >= HIGH_LOSS);
         let is_collapsed = level >= CongestionLevel::Congested;
-        let is_stable = history == CollapseHistory::Rare;
+        let is_stable = history == CollapseHistory::Rare && !has_hidden_peers;
 
         let has_redundancy = config.redundancy
             && history < CollapseHistory::Chronic
+            && !has_hidden_peers
             && (!is_collapsed || loss > HIGH_LOSS);
         let has_collisions = has_collisions(link);
         let has_airtime = is_lossy && !is_fast && is_clear && is_stable && !is_colliding;
@@ -189,6 +192,7 @@ impl RepairPlan {
             is_fast,
             is_busy,
             has_collisions,
+            has_hidden_peers,
             has_measured_loss: estimate_downlink_loss(link) >= LOW_LOSS,
             request_capacity: (if has_airtime { (2 + nack_count) * 4 } else { 3 + nack_count })
                 as f32,
@@ -212,7 +216,11 @@ impl RepairPlan {
                 nack_count: if config.uplink_nacks { uplink_nack_count as u8 } else { 0 },
                 nack_delay_micros: uplink_nack_delay.max(MIN_ROUND_TRIP * 4 / 3).as_micros() as u32,
                 nack_interval_micros: p50.as_micros() as u32,
-                frames_per_datagram: (level as u8).max(1),
+                frames_per_datagram: match level {
+                    CongestionLevel::Saturated => RepairPolicy::MAX_FRAMES_PER_DATAGRAM,
+                    CongestionLevel::Congested => 2,
+                    _ => 1 + u8::from(has_hidden_peers),
+                },
                 hold_millis: hold.as_millis() as u8,
                 keep_alive_millis: 0,
             },

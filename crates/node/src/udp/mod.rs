@@ -6,12 +6,13 @@ mod receive;
 mod reply_address;
 mod send;
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZeroU32;
+use std::os::fd::AsRawFd;
 
 pub use multi_address::{Arrival, MultiAddressSocket};
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg, setsockopt, sockopt};
 pub use receive::ReceiveBatch;
 pub use reply_address::enable_reply_addresses;
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
@@ -82,6 +83,37 @@ pub fn bind_socket(socket: Socket, address: SocketAddr) -> io::Result<UdpSocket>
 /// Makes the kernel record arrival times, for [`ReceiveBatch::receive_timestamped`].
 pub fn enable_timestamps(socket: &UdpSocket) -> io::Result<()> {
     Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
+}
+
+/// Makes the kernel report each datagram's traffic class, for [`ReceiveBatch::receive_classified`].
+pub fn enable_traffic_classes(socket: &UdpSocket) -> io::Result<()> {
+    if socket.local_addr()?.is_ipv6() {
+        setsockopt(socket, sockopt::Ipv6RecvTClass, &true)?;
+    }
+    Ok(setsockopt(socket, sockopt::IpRecvTos, &true)?)
+}
+
+/// Sends one datagram. Unless `is_best_effort`, it has the traffic class of `socket`.
+pub fn send_datagram(
+    socket: &UdpSocket,
+    destination: SocketAddr,
+    payload: &[u8],
+    is_best_effort: bool,
+) -> io::Result<()> {
+    let message = match destination {
+        SocketAddr::V4(_) => ControlMessage::Ipv4Tos(&0),
+        SocketAddr::V6(_) => ControlMessage::Ipv6TClass(&0),
+    };
+    let (message, address) =
+        (is_best_effort.then_some(message), SockaddrStorage::from(destination));
+    sendmsg(
+        socket.as_raw_fd(),
+        &[IoSlice::new(payload)],
+        message.as_slice(),
+        MsgFlags::empty(),
+        Some(&address),
+    )?;
+    Ok(())
 }
 
 fn create_socket(address: SocketAddr) -> io::Result<Socket> {

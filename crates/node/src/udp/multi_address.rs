@@ -22,6 +22,7 @@ pub struct Arrival {
     pub destination: Ipv4Addr,
     /// When the kernel received the datagram.
     pub time: SystemTime,
+    pub is_best_effort: bool,
     pub payload: SmallVec<[u8; 256]>,
 }
 
@@ -37,6 +38,7 @@ impl MultiAddressSocket {
     pub fn bind() -> io::Result<Self> {
         let socket = super::bind_server_socket((Ipv4Addr::UNSPECIFIED, 0).into())?;
         super::enable_timestamps(&socket)?;
+        super::enable_traffic_classes(&socket)?;
         setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
         let buffers = Box::new([[0; MAX_DATAGRAM_SIZE]; BATCH_SIZE]);
         Ok(Self { port: socket.local_addr()?.port(), socket, buffers })
@@ -57,7 +59,7 @@ impl MultiAddressSocket {
 
     /// Returns up to `BATCH_SIZE` queued datagrams. It does not block.
     pub fn receive_batch(&mut self) -> io::Result<Vec<Arrival>> {
-        let control_buffer = Some(nix::cmsg_space!(timespec, in_pktinfo));
+        let control_buffer = Some(nix::cmsg_space!(timespec, in_pktinfo, u8));
         let mut headers = MultiHeaders::<SockaddrIn>::preallocate(BATCH_SIZE, control_buffer);
         let mut slices = self.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         let descriptor = self.socket.as_raw_fd();
@@ -68,7 +70,7 @@ impl MultiAddressSocket {
             };
         let mut arrivals = Vec::with_capacity(BATCH_SIZE);
         for message in messages {
-            let (mut destination, mut time) = (None, None);
+            let (mut destination, mut time, mut is_best_effort) = (None, None, false);
             for control_message in message.cmsgs()? {
                 match control_message {
                     ControlMessageOwned::Ipv4PacketInfo(information) => {
@@ -77,6 +79,7 @@ impl MultiAddressSocket {
                     ControlMessageOwned::ScmTimestampns(value) => {
                         time = Some(SystemTime::UNIX_EPOCH + Duration::from(value))
                     }
+                    ControlMessageOwned::Ipv4Tos(class) => is_best_effort = class == 0,
                     _ => {}
                 }
             }
@@ -87,6 +90,7 @@ impl MultiAddressSocket {
                     source: source.into(),
                     destination,
                     time,
+                    is_best_effort,
                     payload: SmallVec::from_slice(payload),
                 });
             }

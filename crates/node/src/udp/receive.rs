@@ -14,16 +14,19 @@ use super::reply_address::AddressMessage;
 /// A longer datagram is truncated, and then fails authentication.
 const SLOT_SIZE: usize = MAX_DATAGRAM_SIZE.next_multiple_of(64);
 
-/// The layout of an `SCM_TIMESTAMPNS` control message.
+/// The layout of an `SCM_TIMESTAMPNS` control message, and of the traffic class that may follow it.
 #[derive(Clone, Copy)]
 #[repr(C)]
 struct TimestampMessage {
     header: libc::cmsghdr,
     time: libc::timespec,
+    class_header: libc::cmsghdr,
+    /// One byte for IPv4, and an integer for IPv6.
+    traffic_class: libc::c_int,
 }
 
 impl TimestampMessage {
-    // SAFETY: both fields consist of integers, for which zero is valid.
+    // SAFETY: all fields consist of integers, for which zero is valid.
     const EMPTY: Self = unsafe { std::mem::zeroed() };
 
     fn parse_time(&self) -> Option<SystemTime> {
@@ -31,7 +34,13 @@ impl TimestampMessage {
             SystemTime::UNIX_EPOCH + Duration::new(self.time.tv_sec as _, self.time.tv_nsec as _)
         })
     }
+
+    fn is_best_effort(&self) -> bool {
+        self.class_header.cmsg_len != 0 && self.traffic_class == 0
+    }
 }
+
+type ClassifiedDatagram<'a> = (SocketAddr, Option<SystemTime>, bool, &'a mut [u8]);
 
 /// Reusable buffers for `recvmmsg`. One batch can serve any number of sockets.
 pub struct ReceiveBatch {
@@ -72,6 +81,16 @@ impl ReceiveBatch {
     ) -> io::Result<
         impl ExactSizeIterator<Item = (SocketAddr, Option<SystemTime>, &'a mut [u8])> + use<'a, S>,
     > {
+        let datagrams = self.receive_classified(socket)?;
+        Ok(datagrams.map(|(source, arrival_time, _, payload)| (source, arrival_time, payload)))
+    }
+
+    /// Like `receive_timestamped`. If [`super::enable_traffic_classes`] was called on `socket` too,
+    /// the third element is true for a best-effort datagram.
+    pub fn receive_classified<'a, S: AsRawFd>(
+        &'a mut self,
+        socket: &S,
+    ) -> io::Result<impl ExactSizeIterator<Item = ClassifiedDatagram<'a>> + use<'a, S>> {
         self.fill_slots(socket.as_raw_fd())?;
         let (messages, timestamps) = (&self.messages, &self.timestamps);
         let slots = self.payloads.chunks_exact_mut(SLOT_SIZE).take(self.used_count);
@@ -81,7 +100,14 @@ impl ReceiveBatch {
                 messages.local_addresses[index].record_address(source);
             }
             let arrival_time = timestamps.get(index).and_then(TimestampMessage::parse_time);
-            (source, arrival_time, &mut slot[..messages.headers[index].msg_len as usize])
+            let is_best_effort =
+                timestamps.get(index).is_some_and(TimestampMessage::is_best_effort);
+            (
+                source,
+                arrival_time,
+                is_best_effort,
+                &mut slot[..messages.headers[index].msg_len as usize],
+            )
         }))
     }
 

@@ -284,7 +284,7 @@ impl Forwarder {
         let has_capacity = level == LoadLevel::Normal
             || (is_priority && frame.stamp.burst_index == 0 && level.permits_repair(true));
         let deadline = Deadline::from_sites(frame.stamp.site, self.site);
-        let mut timing = FrameTiming::new(now, frame, deadline, is_priority);
+        let mut timing = FrameTiming::new(now, frame, deadline, speech_class);
         let routed_frame_count = self.cache.advance_burst(handle, &frame.stamp);
 
         let (mut remote_admission, mut is_shed) = (None, false);

@@ -8,7 +8,7 @@ use quayvox_protocol::time::LocalTime;
 use smallvec::SmallVec;
 
 use super::slack::Slack;
-use crate::worker::StoredFrame;
+use crate::worker::{SpeechClass, StoredFrame};
 
 /// A frame usually reaches the relay within this time after it is due.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(2);
@@ -20,7 +20,7 @@ const MIN_SLACK: Duration = Duration::from_millis(8);
 pub(super) struct FrameTiming {
     stream: StreamId,
     deadline: Deadline,
-    is_priority: bool,
+    class: SpeechClass,
     /// The capture of the last sample.
     ended_at: LocalTime,
     /// When the frame was due at this relay.
@@ -32,7 +32,12 @@ pub(super) struct FrameTiming {
 }
 
 impl FrameTiming {
-    pub fn new(now: LocalTime, frame: &StoredFrame, deadline: Deadline, is_priority: bool) -> Self {
+    pub fn new(
+        now: LocalTime,
+        frame: &StoredFrame,
+        deadline: Deadline,
+        class: SpeechClass,
+    ) -> Self {
         let (stamp, ended_at) = (&frame.stamp, frame.capture.estimate + FRAME_DURATION);
         let due_at = if deadline == Deadline::OnSite { ended_at } else { now };
         let next_due_at =
@@ -40,7 +45,7 @@ impl FrameTiming {
         Self {
             stream: stamp.stream,
             deadline,
-            is_priority,
+            class,
             ended_at,
             due_at,
             next_due_at,
@@ -51,7 +56,7 @@ impl FrameTiming {
 
 /// Returns the frames of one stream that share a datagram on a limited line.
 pub(super) fn get_line_batch_size(is_priority: bool) -> u8 {
-    RepairPolicy::MAX_FRAMES_PER_DATAGRAM - u8::from(is_priority)
+    RepairPolicy::LINE_FRAMES_PER_DATAGRAM - u8::from(is_priority)
 }
 
 #[derive(Default)]
@@ -99,13 +104,14 @@ impl HoldPlanner {
         held_until: Option<LocalTime>,
     ) -> Option<LocalTime> {
         let frame_count = if frame.is_line_limited {
-            get_line_batch_size(frame.is_priority)
+            get_line_batch_size(frame.class > SpeechClass::Ordinary)
         } else {
             self.frames_per_datagram
         };
         let batch_delay = FRAME_DURATION * frame_count.checked_sub(1)?.into();
         self.record_frame(now, frame);
-        let is_batched = !batch_delay.is_zero() && (!frame.is_priority || frame.is_line_limited);
+        let is_batched = !batch_delay.is_zero()
+            && (frame.class < SpeechClass::SafetyCritical || frame.is_line_limited);
         let max_hold = match frame.deadline {
             _ if frame.is_line_limited => batch_delay + FRAME_DURATION / 2,
             _ if is_batched => batch_delay + ARRIVAL_MARGIN * 2,
@@ -113,10 +119,11 @@ impl HoldPlanner {
             // Long enough for the next frame of the same stream.
             Deadline::CrossSite => FRAME_DURATION + ARRIVAL_MARGIN * 3,
         };
-        // Between sites, half of the transit remains for the listener's repair.
+        // Between sites, half of the transit remains for the listener's repair, unless that is off.
+        let has_repair =
+            !frame.is_line_limited && frame_count < RepairPolicy::MAX_FRAMES_PER_DATAGRAM;
         let limit = (frame.due_at + max_hold).min(
-            frame.ended_at
-                + Deadline::CrossSite.get_max_transit() / (2 - u32::from(frame.is_line_limited)),
+            frame.ended_at + Deadline::CrossSite.get_max_transit() / (1 + u32::from(has_repair)),
         );
         let limit = held_until.map_or(limit, |time| time.min(limit));
         let is_worthwhile = now < limit
@@ -160,7 +167,7 @@ mod tests {
             let frame = FrameTiming {
                 stream: StreamId(phase_millis as u32),
                 deadline: Deadline::OnSite,
-                is_priority: false,
+                class: SpeechClass::Ordinary,
                 ended_at: now,
                 due_at: now,
                 next_due_at: Some(now + FRAME_DURATION),
@@ -193,7 +200,7 @@ mod tests {
             let frame = FrameTiming {
                 stream: StreamId(0),
                 deadline: Deadline::CrossSite,
-                is_priority: false,
+                class: SpeechClass::Ordinary,
                 ended_at: LocalTime::MIN_START,
                 due_at: now,
                 next_due_at: Some(now + FRAME_DURATION),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quayvox_protocol::access::decode_service_message;
+use quayvox_protocol::best_effort::BestEffortWindow;
 use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, ConnectionId, Identity, TransportEvent};
@@ -81,6 +82,9 @@ pub(super) struct Connection {
     pub query: Option<Bytes>,
     /// The state machine has received a message.
     pub has_answered: bool,
+    pub best_effort: BestEffortWindow,
+    /// The peer's address at the latest `process_events`.
+    remote_address: SocketAddr,
     next_service_message_at: LocalTime,
     state: State,
     unconfirmed_flight: Option<UnconfirmedFlight>,
@@ -99,6 +103,7 @@ impl Connection {
     ) -> Self {
         Self {
             id,
+            remote_address: quic.remote_address(),
             quic,
             scheduled_deadline: None,
             is_in_transmit_queue: false,
@@ -106,6 +111,7 @@ impl Connection {
             redirect: None,
             query: None,
             has_answered: false,
+            best_effort: BestEffortWindow::new(now),
             next_service_message_at: now,
             state: State::Handshaking { expected_peer, deadline: now + CONNECT_TIMEOUT },
             unconfirmed_flight: None,
@@ -125,13 +131,15 @@ impl Connection {
         if let State::Open { peer, .. } = self.state { Some(peer) } else { None }
     }
 
-    /// A client that is connecting to a relay may be a headset.
-    pub fn is_between_nodes(&self, context: &Context) -> bool {
-        match context.identity {
+    /// Only signalling between a relay and a headset takes the network's priority for voice; Raft
+    /// and snapshots must not. A client that is connecting to a relay may be a headset.
+    pub fn is_best_effort(&self, now: LocalTime, context: &Context) -> bool {
+        let is_between_nodes = match context.identity {
             Identity::Control(_) | Identity::Recorder(_) => true,
             Identity::Relay(_) => !self.is_headset && !self.is_accepting(),
             Identity::Headset { .. } => false,
-        }
+        };
+        is_between_nodes || self.best_effort.contains(now)
     }
 
     /// Counts one datagram, and returns whether it is within the peer's rate limit.
@@ -153,6 +161,9 @@ impl Connection {
         is_bulk: bool,
         context: &mut Context,
     ) {
+        if self.quic.side().is_client() {
+            self.best_effort.record_sent_message();
+        }
         if let State::Open { streams, .. } = &mut self.state
             && let Err(error) = streams.queue_message(message, is_bulk)
         {
@@ -164,6 +175,10 @@ impl Connection {
     /// Turns quinn's events and stream data into transport events.
     pub fn process_events(&mut self, now: LocalTime, context: &mut Context) {
         self.record_packet_outcomes(now, &context.time_base);
+        let address = self.quic.remote_address();
+        if std::mem::replace(&mut self.remote_address, address) != address {
+            self.best_effort.record_migration(now);
+        }
         let mut loss_reason = None;
         while let Some(event) = self.quic.poll() {
             if let Event::ConnectionLost { reason } = event {
@@ -194,6 +209,7 @@ impl Connection {
                         context.is_certificate_accepted |= !self.has_answered
                             && matches!(context.identity, Identity::Headset { .. });
                         self.has_answered = true;
+                        self.best_effort.record_received_message();
                         context.events.push_back(TransportEvent::Message { connection, message });
                     }
                 }

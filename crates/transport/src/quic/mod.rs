@@ -172,12 +172,6 @@ impl QuicTransport {
         statistics
     }
 
-    /// Returns whether the latest result of `poll_transmit` is no signalling between a relay and a
-    /// headset. Raft and snapshots must not take the network's priority for voice.
-    pub fn is_last_transmit_best_effort(&self) -> bool {
-        self.is_last_transmit_best_effort
-    }
-
     pub fn poll_event(&mut self) -> Option<TransportEvent> {
         self.context.events.pop_front()
     }
@@ -304,7 +298,10 @@ impl QuicTransport {
 
     /// Migrates each connection after the local address has changed.
     pub fn handle_address_change(&mut self, now: LocalTime) {
-        self.update_all_connections(now, |connection, _| connection.send_probe());
+        self.update_all_connections(now, |connection, _| {
+            connection.best_effort.record_migration(now);
+            connection.send_probe();
+        });
     }
 
     /// Sends `connection`'s datagrams to `address`, from which the peer has sent an authenticated
@@ -320,6 +317,7 @@ impl QuicTransport {
             // A client accepts datagrams only from the address that it dialled.
             if connection.quic.side().is_server() {
                 connection.redirect = Some((connection.quic.remote_address(), address));
+                connection.best_effort.record_migration(now);
                 connection.send_probe();
             }
         });
@@ -567,7 +565,7 @@ impl DatagramEndpoint for QuicTransport {
                 continue;
             };
             if let Some(transmit) = transmit {
-                self.is_last_transmit_best_effort = connection.is_between_nodes(&self.context);
+                self.is_last_transmit_best_effort = connection.is_best_effort(now, &self.context);
                 self.context.statistics.sent_datagrams += 1;
                 self.context.statistics.sent_bytes += transmit.length as u64;
                 self.transmit_queue.push_back(handle);
@@ -582,6 +580,10 @@ impl DatagramEndpoint for QuicTransport {
             self.timers.extend(deadline.map(|deadline| (deadline, handle)));
         }
         None
+    }
+
+    fn is_last_transmit_best_effort(&self) -> bool {
+        self.is_last_transmit_best_effort
     }
 }
 

@@ -165,3 +165,25 @@ fn an_accepted_headset_attaches_in_two_round_trips() {
     let durations = Vec::from_iter((0..10).map(|index| measure_attachment(Some(index))));
     assert!(durations.iter().all(|time| *time < Duration::from_millis(340)), "{durations:?}");
 }
+
+#[test]
+fn only_a_handshake_or_a_migration_of_a_headset_is_best_effort() {
+    let get_marks = |link: &Link| {
+        [&link.client, &link.server].map(|end| end.transport.is_last_transmit_best_effort())
+    };
+    let mut link = Link::with_client(HEADSET);
+    link.connect(RELAY).unwrap();
+    assert_eq!(get_marks(&link), [true; 2]);
+    link.client.send_message(link.now, vec![1]);
+    link.measure_downlink(100);
+    link.run_for(Duration::from_millis(200));
+    assert_eq!(get_marks(&link), [false; 2]);
+
+    link.client.address.set_port(1001);
+    link.client.transport.handle_address_change(link.now);
+    link.run_for(Duration::from_millis(200));
+    assert_eq!(get_marks(&link), [true; 2]);
+    link.client.send_message(link.now, vec![2]);
+    link.run_for(Duration::from_millis(200));
+    assert_eq!(get_marks(&link), [false, true]);
+}

@@ -75,6 +75,7 @@ fn drops_and_counts_packets_during_roam() {
             interface: Interface::Wifi,
             direction,
             byte_count: 10,
+            is_best_effort: false,
             payload: (),
         };
         network.send_datagram(HarnessTime(time), datagram);
@@ -184,6 +185,7 @@ fn keeps_cellular_link_during_roam() {
             interface,
             direction: Direction::Uplink,
             byte_count: 10,
+            is_best_effort: false,
             payload: (),
         };
         network.send_datagram(HarnessTime(0), datagram);

@@ -50,6 +50,8 @@ pub struct WirelessDatagram<T> {
     pub direction: Direction,
     /// The size of the UDP payload.
     pub byte_count: usize,
+    /// It is marked DSCP 0 instead of EF.
+    pub is_best_effort: bool,
     pub payload: T,
 }
 
@@ -168,14 +170,15 @@ impl<T: Clone> WirelessNetwork<T> {
     }
 
     pub fn send_datagram(&mut self, now: HarnessTime, datagram: WirelessDatagram<T>) {
-        let WirelessDatagram { direction, byte_count, .. } = datagram;
+        let WirelessDatagram { direction, byte_count, is_best_effort, .. } = datagram;
         let (station, is_wifi) =
             (&self.stations[datagram.station_index], datagram.interface == Interface::Wifi);
         let traffic = if is_wifi { &mut self.usage.wifi } else { &mut self.usage.cellular };
         *traffic += Traffic { datagram_count: 1, byte_count: byte_count as u64 };
         match station.association.filter(|_| is_wifi && now >= station.roaming_until) {
             Some((index, cell_station_index)) => {
-                let datagram = CellDatagram { direction, byte_count, payload: datagram };
+                let datagram =
+                    CellDatagram { direction, byte_count, is_best_effort, payload: datagram };
                 self.access_points[index].cell.send_datagram(now.0, cell_station_index, datagram);
                 self.update_deadline(index);
             }

@@ -7,6 +7,7 @@ mod traffic;
 use model::{Model, create_conditions, create_model};
 use ns3::Ns3Cell;
 use quayvox_harness::network::Direction::{self, Downlink, Uplink};
+use traffic::BestEffortTraffic::{self, Handshakes, Nothing, UplinkFrames};
 use traffic::{Datagram, Medium, Workload};
 
 /// Access point keys, headsets, and the uplink loss of ns-3, in percent.
@@ -28,6 +29,16 @@ const CAPACITIES: [(&str, f64, usize); 7] = [
     ("mcs=[7,7]", 1.33, 44),
 ];
 
+/// Access point keys, headsets, dispatch talkers, their best-effort traffic, and the on-time percent
+/// and `best_effort_delay_ms` of ns-3.
+const MIXED_CATEGORIES: [(&str, usize, f64, BestEffortTraffic, [f64; 2]); 5] = [
+    ("", 30, 0.0, Handshakes, [100.0, 47.5]),
+    ("", 30, 1.33, Handshakes, [97.2, 250.9]),
+    ("bulk_upload_percent=100", 20, 0.0, Handshakes, [100.0, 90.3]),
+    ("", 30, 1.33, UplinkFrames, [100.0, 1.6]),
+    ("hidden_groups=4", 40, 0.0, UplinkFrames, [100.0, 0.5]),
+];
+
 fn spawn_ns3(keys: &str, headset_count: usize) -> Ns3Cell {
     Ns3Cell::spawn(create_conditions(keys).access_points.unwrap(), headset_count)
 }
@@ -39,7 +50,8 @@ fn find_capacity<M: Medium>(
     create_medium: impl Fn(usize) -> M,
 ) -> usize {
     let is_on_time = |&headset_count: &usize| {
-        let workload = Workload { headset_count, dispatch_talkers, duration_s: 10 };
+        let workload =
+            Workload { headset_count, dispatch_talkers, duration_s: 10, best_effort: Nothing };
         workload.run_on(&mut create_medium(headset_count)).on_time_percent >= 99.0
     };
     let higher = (initial_count..).step_by(2).take_while(is_on_time).last();
@@ -58,7 +70,9 @@ fn find_mismatches(
 }
 
 fn measure_uplink_loss(medium: &mut impl Medium, headset_count: usize, duration_s: u64) -> f64 {
-    Workload { headset_count, dispatch_talkers: 0.0, duration_s }.run_on(medium).uplink_loss_percent
+    Workload { headset_count, dispatch_talkers: 0.0, duration_s, best_effort: Nothing }
+        .run_on(medium)
+        .uplink_loss_percent
 }
 
 #[test]
@@ -123,12 +137,52 @@ fn carries_as_many_dispatch_listeners_as_ns3() {
     });
 }
 
+fn compare_mixed_categories(runs_ns3: bool) {
+    let mut mismatches = Vec::new();
+    for (keys, headset_count, dispatch_talkers, best_effort, recorded) in MIXED_CATEGORIES {
+        let workload = Workload { headset_count, dispatch_talkers, duration_s: 20, best_effort };
+        let actual = workload.run_on(&mut create_model(keys, headset_count));
+        let [on_time_percent, delay_ms] = if runs_ns3 {
+            let outcome = workload.run_on(&mut spawn_ns3(keys, headset_count));
+            [outcome.on_time_percent, outcome.best_effort_delay_ms]
+        } else {
+            recorded
+        };
+        let name = format!(
+            "{best_effort:?} of {headset_count}, {dispatch_talkers} dispatch talkers {keys}"
+        );
+        let row = (format!("{name}, on time"), actual.on_time_percent, on_time_percent);
+        mismatches.extend(find_mismatches([row], 0.02));
+        // Beside an upload, the model's handshakes take 39% longer than those of ns-3.
+        let tolerance = if keys.starts_with("bulk") { 0.5 } else { 0.15 };
+        let row = (format!("{name}, delay"), actual.best_effort_delay_ms, delay_ms);
+        mismatches.extend(find_mismatches([row], tolerance));
+    }
+    assert_eq!(mismatches, []);
+}
+
+#[test]
+fn shares_airtime_between_categories_as_recorded_for_ns3() {
+    compare_mixed_categories(false);
+}
+
+#[test]
+#[ignore = "needs libns3-dev, and takes minutes"]
+fn shares_airtime_between_categories_as_ns3() {
+    compare_mixed_categories(true);
+}
+
 /// Sends datagrams of one station at the given times, and returns their delivery times.
 fn deliver_datagrams(model: &mut Model, sends: &[(u64, Direction)]) -> Vec<u64> {
     let mut times = Vec::new();
     for &(now, direction) in sends {
         times.extend(std::iter::from_fn(|| Some(model.poll_delivery(now)?.0)));
-        Medium::send_datagram(model, now, 0, Datagram { station: 0, direction, byte_count: 112 });
+        Medium::send_datagram(
+            model,
+            now,
+            0,
+            Datagram { station: 0, direction, byte_count: 112, is_best_effort: false },
+        );
     }
     times.extend(std::iter::from_fn(|| Some(model.poll_delivery(10_000_000)?.0)));
     times

@@ -31,12 +31,19 @@ pub fn create_model(keys: &str, headset_count: usize) -> Model {
 
 impl Medium for Model {
     fn send_datagram(&mut self, now: u64, payload: usize, datagram: Datagram) {
-        let Datagram { station: station_index, direction, byte_count } = datagram;
+        let Datagram { station: station_index, direction, byte_count, is_best_effort } = datagram;
         let interface = Interface::Wifi;
         Model::send_datagram(
             self,
             HarnessTime(now),
-            WirelessDatagram { station_index, interface, direction, byte_count, payload },
+            WirelessDatagram {
+                station_index,
+                interface,
+                direction,
+                byte_count,
+                is_best_effort,
+                payload,
+            },
         );
     }
 

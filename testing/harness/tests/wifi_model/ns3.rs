@@ -58,9 +58,11 @@ impl Ns3Cell {
 
 impl Medium for Ns3Cell {
     fn send_datagram(&mut self, now: u64, id: usize, datagram: Datagram) {
-        let Datagram { station, direction, byte_count } = datagram;
-        let is_uplink = u8::from(direction == Direction::Uplink);
-        writeln!(self.requests, "S {now} {station} {is_uplink} {byte_count} {id}").unwrap();
+        let Datagram { station, direction, byte_count, is_best_effort } = datagram;
+        let [is_uplink, is_best_effort] =
+            [direction == Direction::Uplink, is_best_effort].map(u8::from);
+        writeln!(self.requests, "S {now} {station} {is_uplink} {is_best_effort} {byte_count} {id}")
+            .unwrap();
     }
 
     fn poll_delivery(&mut self, until: u64) -> Option<(u64, usize)> {

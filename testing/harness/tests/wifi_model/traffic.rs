@@ -14,6 +14,7 @@ const RELAY_DELAY_US: u64 = 500;
 const DELAY_BUDGET_US: u64 = 25_000;
 const VOICE_SIZE: usize = 112;
 const PING_SIZE: usize = 66;
+const HANDSHAKE_SIZE: usize = 1200;
 const CREW_SIZE: usize = 4;
 const TALKERS_PER_HEADSET: f64 = 0.158;
 
@@ -22,6 +23,7 @@ pub struct Datagram {
     pub station: usize,
     pub direction: Direction,
     pub byte_count: usize,
+    pub is_best_effort: bool,
 }
 
 pub trait Medium {
@@ -36,12 +38,25 @@ pub struct Workload {
     /// The talkers of a channel that every headset hears.
     pub dispatch_talkers: f64,
     pub duration_s: u64,
+    pub best_effort: BestEffortTraffic,
+}
+
+/// What is sent as best effort, beside the voice category.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BestEffortTraffic {
+    Nothing,
+    /// The talkers' frames, as among hidden headsets.
+    UplinkFrames,
+    /// Once a second, all headsets together send 1,200 bytes, and get as many in reply.
+    Handshakes,
 }
 
 #[derive(Debug)]
 pub struct Outcome {
     pub on_time_percent: f64,
     pub uplink_loss_percent: f64,
+    /// The mean time until a best-effort handshake has its reply, or a frame reaches the access point.
+    pub best_effort_delay_ms: f64,
 }
 
 #[derive(Clone)]
@@ -67,6 +82,7 @@ impl Workload {
             (self.schedule_uplinks(voice_size, has_pings), Vec::<Packet>::new());
         let (mut uplink_count, mut received_count, mut pair_count, mut on_time_count) =
             (0, 0, 0, 0);
+        let mut best_effort_delays_us = Vec::new();
         loop {
             let until = pending
                 .peek_deadline()
@@ -74,6 +90,9 @@ impl Workload {
             if let Some((now, id)) = medium.poll_delivery(until) {
                 let packet @ Packet { datagram, .. } = &sent[id];
                 let is_voice = datagram.byte_count == voice_size;
+                if datagram.is_best_effort && is_voice == (datagram.direction == Uplink) {
+                    best_effort_delays_us.push((now - packet.captured_at) as f64);
+                }
                 if datagram.direction == Downlink {
                     on_time_count +=
                         usize::from(is_voice && now - packet.captured_at <= DELAY_BUDGET_US);
@@ -83,7 +102,9 @@ impl Workload {
                 let listeners =
                     packet.members.clone().filter(|&station| station != datagram.station);
                 for station in listeners.chain((!is_voice).then_some(datagram.station)) {
-                    let datagram = Datagram { station, direction: Downlink, ..*datagram };
+                    let is_best_effort = datagram.is_best_effort && !is_voice;
+                    let datagram =
+                        Datagram { station, direction: Downlink, is_best_effort, ..*datagram };
                     pending.push(
                         HarnessTime(now + RELAY_DELAY_US),
                         Packet { datagram, members: 0..0, ..*packet },
@@ -96,6 +117,9 @@ impl Workload {
                 sent.push(packet);
             } else {
                 return Outcome {
+                    best_effort_delay_ms: best_effort_delays_us.iter().sum::<f64>()
+                        / 1e3
+                        / best_effort_delays_us.len() as f64,
                     on_time_percent: 100.0 * on_time_count as f64 / pair_count as f64,
                     uplink_loss_percent: 100.0
                         - 100.0 * f64::from(received_count) / uplink_count as f64,
@@ -108,7 +132,9 @@ impl Workload {
     fn schedule_uplinks(self, voice_size: usize, has_pings: bool) -> TimerQueue<Packet> {
         let (mut packets, mut rng) = (TimerQueue::new(), create_rng(1, "traffic", 0));
         let mut push_packet = |time, station, byte_count, members| {
-            let datagram = Datagram { station, direction: Uplink, byte_count };
+            let is_best_effort = byte_count == HANDSHAKE_SIZE
+                || byte_count == voice_size && self.best_effort == BestEffortTraffic::UplinkFrames;
+            let datagram = Datagram { station, direction: Uplink, byte_count, is_best_effort };
             packets.push(HarnessTime(time), Packet { datagram, captured_at: time, members });
         };
         let crew_talkers = TALKERS_PER_HEADSET * self.headset_count as f64;
@@ -117,6 +143,11 @@ impl Workload {
             Vec::from_iter(starts.map(|start| start..self.headset_count.min(start + CREW_SIZE)));
         let dispatch = vec![0..self.headset_count; self.dispatch_talkers.ceil() as usize];
         for second in 0..self.duration_s {
+            if self.best_effort == BestEffortTraffic::Handshakes {
+                for station in 0..self.headset_count {
+                    push_packet(second * 1_000_000, station, HANDSHAKE_SIZE, 0..0);
+                }
+            }
             crews.shuffle(&mut rng);
             for (channels, talkers) in [(&crews, crew_talkers), (&dispatch, self.dispatch_talkers)]
             {

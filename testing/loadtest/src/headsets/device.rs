@@ -203,6 +203,7 @@ impl Device {
                         (self.index, link.into()),
                         self.time,
                         transmit.destination,
+                        stack.is_last_transmit_best_effort(),
                         payload,
                     );
                 }

@@ -19,6 +19,7 @@ pub struct Datagram {
     pub device_index: usize,
     pub interface: Interface,
     pub relay_address: SocketAddr,
+    pub is_best_effort: bool,
     pub payload: Box<[u8]>,
 }
 
@@ -69,9 +70,16 @@ impl Radio {
         (device_index, interface): (usize, Interface),
         sent_at: HarnessTime,
         relay_address: SocketAddr,
+        is_best_effort: bool,
         payload: &[u8],
     ) {
-        let datagram = Datagram { device_index, interface, relay_address, payload: payload.into() };
+        let datagram = Datagram {
+            device_index,
+            interface,
+            relay_address,
+            is_best_effort,
+            payload: payload.into(),
+        };
         self.send_wireless(sent_at, Direction::Uplink, datagram);
     }
 
@@ -80,6 +88,7 @@ impl Radio {
         (device_index, interface): (usize, Interface),
         sent_at: HarnessTime,
         source: SocketAddr,
+        is_best_effort: bool,
         payload: &[u8],
     ) {
         let (relay, headset) =
@@ -89,6 +98,7 @@ impl Radio {
                 device_index,
                 interface,
                 relay_address: relay.advertised,
+                is_best_effort,
                 payload: payload.into(),
             };
             self.send_wireless(time, Direction::Downlink, datagram);
@@ -117,6 +127,7 @@ impl Radio {
             station_index: datagram.device_index,
             interface: datagram.interface,
             direction,
+            is_best_effort: datagram.is_best_effort,
             byte_count: datagram.payload.len(),
             payload: datagram,
         };

@@ -125,10 +125,11 @@ impl Shard {
 
     fn receive_downlinks(&mut self) -> std::io::Result<()> {
         let device_count = self.deadlines.len();
-        let mut impair_datagram = |index: usize, sent_at, source, payload: &[u8]| {
-            let link = (index % device_count, Interface::ALL[index / device_count]);
-            self.radio.impair_downlink(link, sent_at, source, payload);
-        };
+        let mut impair_datagram =
+            |index: usize, sent_at, source, is_best_effort, payload: &[u8]| {
+                let link = (index % device_count, Interface::ALL[index / device_count]);
+                self.radio.impair_downlink(link, sent_at, source, is_best_effort, payload);
+            };
         if let Some(tunnel) = &mut self.tunnel {
             tunnel.exchange_packets(&mut self.timers, &mut impair_datagram)?;
         }
@@ -208,7 +209,8 @@ impl Shard {
             let now = self.clock.get_time();
             let Some((deadline, uplink)) = self.uplinks.pop_due(now) else { return now };
             self.timers.record_timer(deadline, now);
-            let Datagram { device_index, interface, relay_address: destination, payload } = uplink;
+            let Datagram { device_index, interface, relay_address: destination, payload, .. } =
+                uplink;
             let index = self.get_socket_index(device_index, interface);
             if let Some(socket) = self.poller.get_socket(index) {
                 // A full socket buffer or a missing route is packet loss, as on a real network.

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use quayvox_harness::HarnessTime;
-use quayvox_node::udp::{ReceiveBatch, enable_timestamps};
+use quayvox_node::udp::{ReceiveBatch, enable_timestamps, enable_traffic_classes};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::clock::HarnessClock;
@@ -39,6 +39,7 @@ impl SocketPoller {
     /// Replaces the socket at `index`.
     pub fn insert_socket(&mut self, index: usize, socket: Arc<UdpSocket>) -> io::Result<()> {
         enable_timestamps(&socket)?;
+        enable_traffic_classes(&socket)?;
         let source = &mut SourceFd(&socket.as_raw_fd());
         self.poll.registry().register(source, Token(index), Interest::READABLE)?;
         self.sockets.resize(self.sockets.len().max(index + 1), None);
@@ -60,11 +61,11 @@ impl SocketPoller {
         }
     }
 
-    /// Passes each queued datagram to `handle_datagram`, after its socket's index, its arrival time
-    /// and its source. It does not block.
+    /// Passes each queued datagram to `handle_datagram`, after its socket's index, its arrival time,
+    /// its source and whether it is best effort. It does not block.
     pub fn receive_datagrams(
         &mut self,
-        mut handle_datagram: impl FnMut(usize, HarnessTime, SocketAddr, &[u8]),
+        mut handle_datagram: impl FnMut(usize, HarnessTime, SocketAddr, bool, &[u8]),
     ) -> io::Result<()> {
         self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
         // In this order, a preemption between the two reads makes arrivals later, never earlier.
@@ -73,14 +74,14 @@ impl SocketPoller {
             let Some(socket) = &self.sockets[index] else { continue };
             let mut is_drained = false;
             while !is_drained {
-                let datagrams = self.batch.receive_timestamped(socket)?;
+                let datagrams = self.batch.receive_classified(socket)?;
                 is_drained = datagrams.len() < BATCH_CAPACITY;
-                for (source, timestamp, payload) in datagrams {
+                for (source, timestamp, is_best_effort, payload) in datagrams {
                     let arrived_at = match timestamp.map(|time| wall_time.duration_since(time)) {
                         Some(Ok(age)) => now - age,
                         _ => self.clock.get_time(),
                     };
-                    handle_datagram(index, arrived_at, source, payload);
+                    handle_datagram(index, arrived_at, source, is_best_effort, payload);
                 }
             }
         }

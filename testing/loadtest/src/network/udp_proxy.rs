@@ -149,7 +149,7 @@ impl Forwarder {
             }
             let (started_at, mut is_busy) = (Instant::now(), false);
             let socket_count = self.sockets.len();
-            poller.receive_datagrams(|index, arrived_at, source, payload| {
+            poller.receive_datagrams(|index, arrived_at, source, _, payload| {
                 is_busy = true;
                 self.delay_datagram(index, arrived_at, source, payload);
             })?;

@@ -62,7 +62,7 @@ impl CpuBudget {
             // Each round runs the timers.
             HostEvent::Timer => return,
             HostEvent::Packet(packet) => match &packet.payload {
-                Payload::Voice(_) => &mut self.voice,
+                Payload::Voice { .. } => &mut self.voice,
                 Payload::Segment(segment) if segment.is_first() => {
                     return self.handshakes.push_back((now, event));
                 }
@@ -109,7 +109,9 @@ impl CpuBudget {
 
     pub(super) fn charge_packet(&mut self, payload: &Payload, is_sent: bool) {
         let (thread, cost) = match payload {
-            Payload::Voice(_) => (&mut self.voice, if is_sent { SEND_COST } else { RECEIVE_COST }),
+            Payload::Voice { .. } => {
+                (&mut self.voice, if is_sent { SEND_COST } else { RECEIVE_COST })
+            }
             _ => (&mut self.messages, SEGMENT_COST),
         };
         thread.busy_until = thread.busy_until + cost.div_f64(self.speed);

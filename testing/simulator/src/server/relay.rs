@@ -30,7 +30,7 @@ impl Program for RelayProgram {
 
     fn handle_packet(&mut self, now: HarnessTime, packet: Packet, shell: &mut Shell) {
         use quayvox_protocol::machine::DatagramEndpoint;
-        if let Payload::Voice(mut datagram) = packet.payload {
+        if let Payload::Voice { mut datagram, .. } = packet.payload {
             self.0.handle_datagram(shell.clock.to_local(now), packet.source, &mut datagram);
         }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quayvox_harness::HarnessTime;
+use quayvox_protocol::best_effort::BestEffortWindow;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transfer::{TransferPiece, TransferQueue};
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, Identity};
@@ -32,6 +33,7 @@ pub struct Connection {
     /// Set at the initiator until the handshake completes.
     pub dialed_peer: Option<Identity>,
     pub is_established: bool,
+    pub best_effort: BestEffortWindow,
     next_send_sequence: u64,
     pub received_fragments: Vec<u8>,
     transfers: TransferQueue,
@@ -55,6 +57,7 @@ impl Connection {
             address,
             dialed_peer,
             is_established: false,
+            best_effort: BestEffortWindow::new(convert_to_local(now)),
             next_send_sequence: 0,
             received_fragments: Vec::new(),
             transfers: TransferQueue::default(),
@@ -109,6 +112,9 @@ impl Connection {
     /// Follows the peer to the source address of its newest segment.
     pub fn update_address(&mut self, source: SocketAddr, sent_at: HarnessTime) {
         if sent_at > self.newest_sent_at {
+            if source != self.address {
+                self.best_effort.record_migration(convert_to_local(sent_at));
+            }
             (self.address, self.newest_sent_at) = (source, sent_at);
         }
     }
@@ -229,6 +235,6 @@ impl Connection {
     }
 }
 
-fn convert_to_local(time: HarnessTime) -> LocalTime {
+pub fn convert_to_local(time: HarnessTime) -> LocalTime {
     LocalTime::MIN_START + Duration::from_micros(time.0)
 }

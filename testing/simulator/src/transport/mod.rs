@@ -8,7 +8,7 @@ mod stream;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
-use connection::{Acknowledgement, Connection};
+use connection::{Acknowledgement, Connection, convert_to_local};
 use quayvox_harness::HarnessTime;
 use quayvox_protocol::transport::*;
 use stream::{Chunk, Item, OVERHEAD_SIZE};
@@ -18,6 +18,7 @@ pub struct Segment {
     /// Both ends use the initiator's id.
     connection: ConnectionId,
     sent_at: HarnessTime,
+    pub is_best_effort: bool,
     body: Body,
 }
 
@@ -83,6 +84,11 @@ impl Transport {
                 self.queue_item(id, Item::ClientHello);
             }
             TransportCommand::Send { connection, message } => {
+                if let Some(state) = self.connections.get_mut(&connection)
+                    && !self.accepted.contains(&connection)
+                {
+                    state.best_effort.record_sent_message();
+                }
                 self.queue_item(connection, Item::Message(message));
             }
             TransportCommand::SendBulk { connection: id, message } => {
@@ -98,8 +104,9 @@ impl Transport {
                         | TransportEvent::Closed { connection } if *connection == id)
                 });
                 self.flush_connections(now);
-                if let Some(connection) = self.remove_connection(id) {
+                if let Some(connection) = self.connections.get(&id) {
                     self.push_segment(now, id, connection.address, Body::Reset);
+                    self.remove_connection(id);
                 }
             }
         }
@@ -115,6 +122,7 @@ impl Transport {
     /// Tells each peer this host's new address.
     pub fn ping_peers(&mut self, now: HarnessTime) {
         for id in Vec::from_iter(self.connections.keys().copied()) {
+            self.get_connection(id).best_effort.record_migration(convert_to_local(now));
             self.queue_item(id, Item::Ping);
         }
         self.flush_connections(now);
@@ -127,7 +135,7 @@ impl Transport {
         source: SocketAddr,
         segment: Segment,
     ) {
-        let Segment { connection: id, sent_at, body } = segment;
+        let Segment { connection: id, sent_at, body, .. } = segment;
         if matches!(&body, Body::Data { chunk, .. } if matches!(chunk.items[..], [Item::ClientHello]))
             && self.accepted.insert(id)
         {
@@ -178,6 +186,7 @@ impl Transport {
             Item::Ping => {}
             Item::ClientHello => self.queue_item(id, Item::Certificate(identity, self.nonce)),
             Item::Message(message) => {
+                self.get_connection(id).best_effort.record_received_message();
                 self.events.push_back(TransportEvent::Message { connection: id, message })
             }
             Item::Fragment { data, is_last } => {
@@ -237,11 +246,12 @@ impl Transport {
         update: impl FnOnce(&mut Connection) -> I,
     ) {
         let Some(mut connection) = self.remove_connection(id) else { return };
-        for (sequence, chunk) in update(&mut connection) {
-            self.push_segment(now, id, connection.address, Body::Data { sequence, chunk });
-        }
+        let (chunks, address) = (update(&mut connection), connection.address);
         self.deadlines.extend(connection.get_deadline().map(|deadline| (deadline, id)));
         self.connections.insert(id, connection);
+        for (sequence, chunk) in chunks {
+            self.push_segment(now, id, address, Body::Data { sequence, chunk });
+        }
     }
 
     fn remove_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
@@ -268,6 +278,11 @@ impl Transport {
         address: SocketAddr,
         body: Body,
     ) {
-        self.outgoing.push((address, Segment { connection: id, sent_at: now, body }));
+        let is_best_effort = self
+            .connections
+            .get(&id)
+            .is_none_or(|connection| connection.best_effort.contains(convert_to_local(now)));
+        self.outgoing
+            .push((address, Segment { connection: id, sent_at: now, is_best_effort, body }));
     }
 }

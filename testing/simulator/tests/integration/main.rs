@@ -1,5 +1,6 @@
 //! The crate's integration tests, in one binary so that it is linked once.
 
+mod cell_limits;
 mod cut_off_site;
 mod deadlines;
 mod degraded_relays;

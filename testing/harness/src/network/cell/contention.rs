@@ -14,13 +14,13 @@ pub struct Carrier {
     pub idle_at: u64,
     /// The end of the reservation in the network allocation vector.
     pub nav_end: u64,
-    /// The node that made the reservation, and is not bound by it.
+    /// The radio that made the reservation, and is not bound by it.
     pub nav_holder: usize,
 }
 
 impl Carrier {
-    pub fn get_busy_end(&self, node_index: usize) -> u64 {
-        if self.nav_holder == node_index { self.idle_at } else { self.idle_at.max(self.nav_end) }
+    pub fn get_busy_end(&self, radio_index: usize) -> u64 {
+        if self.nav_holder == radio_index { self.idle_at } else { self.idle_at.max(self.nav_end) }
     }
 }
 

@@ -16,11 +16,13 @@ use crate::random::SeededRng;
 use crate::scenario::{AccessCategory, AccessPointConfig, LinkConfig};
 use crate::time::HarnessTime;
 
-/// The access point's index among nodes, and among carriers.
+/// The access point's index among radios, and among carriers.
 const ACCESS_POINT: usize = 0;
 const WEAK_OUTAGE_PERCENT: f64 = 5.0;
 const WEAK_OUTAGE_MS: f64 = 20.0;
 
+/// One EDCA function. A radio has two consecutive nodes, for EF and for best effort, and the even
+/// index of the first is also the radio's.
 struct Node<T> {
     carrier_index: usize,
     /// Of both directions of a station's link.
@@ -61,6 +63,10 @@ enum Event {
     ContinueTxop { sender: usize },
 }
 
+fn get_radio(node_index: usize) -> usize {
+    node_index & !1
+}
+
 pub struct Medium<T> {
     config: AccessPointConfig,
     nodes: Vec<Node<T>>,
@@ -96,13 +102,13 @@ impl<T> Medium<T> {
             busy_us: 0,
             rng,
         };
-        medium.add_node(ACCESS_POINT, config.access_category);
+        medium.add_radio(ACCESS_POINT);
         medium
     }
 
-    /// Returns the station's node index. `outage_rng` makes its link weak.
+    /// Returns the station's radio index. `outage_rng` makes its link weak.
     pub fn add_station(&mut self, group: usize, outage_rng: Option<SeededRng>) -> usize {
-        let index = self.add_node(1 + group, self.config.access_category);
+        let index = self.add_radio(1 + group);
         self.nodes[index].outages = outage_rng.map(|rng| Link::new(rng).into());
         index
     }
@@ -110,7 +116,7 @@ impl<T> Medium<T> {
     /// Adds a saturated best-effort uplink in group 0, from `now` on.
     pub fn add_bulk_station(&mut self, now: u64) {
         self.carriers.push(Carrier { group_mask: 1, ..Carrier::default() });
-        let index = self.add_node(self.carriers.len() - 1, AccessCategory::BestEffort);
+        let index = self.add_radio(self.carriers.len() - 1) + 1;
         (self.nodes[index].is_bulk, self.nodes[index].backoff.requested_at) = (true, now);
         self.contenders.push(index);
         self.update_next_access();
@@ -120,21 +126,22 @@ impl<T> Medium<T> {
     pub fn queue_frame(
         &mut self,
         now: u64,
-        station: usize,
         direction: Direction,
-        byte_count: usize,
-        payload: Option<T>,
+        is_best_effort: bool,
+        frame: Frame<T>,
     ) {
-        let index = if direction == Direction::Uplink { station } else { ACCESS_POINT };
+        let radio = if direction == Direction::Uplink { frame.station } else { ACCESS_POINT };
+        let has_two_queues = self.config.access_category != AccessCategory::BestEffort;
+        let index = radio + usize::from(is_best_effort && has_two_queues);
         let node = &mut self.nodes[index];
         let was_empty = node.queue.is_empty();
-        node.queue.push_frame(Frame::new(now, station, byte_count, payload));
+        node.queue.push_frame(frame);
         if !was_empty {
             return;
         }
         node.backoff.requested_at = now;
         if node.backoff.slot_count == 0
-            && now < self.carriers[node.carrier_index].get_busy_end(index)
+            && now < self.carriers[node.carrier_index].get_busy_end(get_radio(index))
         {
             node.backoff.draw_slots(&mut self.rng);
         }
@@ -171,6 +178,7 @@ impl<T> Medium<T> {
                 if self.try_send_data(now, index) {
                     let node = &mut self.nodes[index];
                     node.txop_end = Some(now + node.backoff.txop_limit_us);
+                    self.resolve_internal_collision(now, index ^ 1);
                 } else {
                     self.nodes[index].backoff.slot_count = 0;
                 }
@@ -179,19 +187,32 @@ impl<T> Medium<T> {
         self.update_next_access();
     }
 
-    fn add_node(&mut self, carrier_index: usize, category: AccessCategory) -> usize {
+    /// If both nodes of a radio reach the same slot, the best-effort one backs off as after a failure.
+    fn resolve_internal_collision(&mut self, now: u64, index: usize) {
+        let busy_end = self.get_carrier(index).get_busy_end(get_radio(index));
+        let Node { queue, backoff, .. } = &mut self.nodes[index];
+        if !queue.is_empty() && backoff.compute_access_time(busy_end) <= now {
+            backoff.failed_at = now;
+            backoff.double_window();
+            backoff.draw_slots(&mut self.rng);
+        }
+    }
+
+    fn add_radio(&mut self, carrier_index: usize) -> usize {
         let [min_mcs, max_mcs] = self.config.mcs;
-        self.nodes.push(Node {
+        let rate = Rate::from_mcs(self.rng.random_range(min_mcs..=max_mcs));
+        let categories = [self.config.access_category, AccessCategory::BestEffort];
+        self.nodes.extend(categories.map(|category| Node {
             carrier_index,
-            rate: Rate::from_mcs(self.rng.random_range(min_mcs..=max_mcs)),
+            rate,
             outages: None,
             is_bulk: false,
             queue: FrameQueue::new(),
             backoff: Backoff::new(category),
             txop_end: None,
             has_acknowledgement: false,
-        });
-        self.nodes.len() - 1
+        }));
+        self.nodes.len() - 2
     }
 
     fn get_carrier(&self, node_index: usize) -> &Carrier {
@@ -201,8 +222,10 @@ impl<T> Medium<T> {
     fn update_next_access(&mut self) {
         let accesses = self.contenders.iter().filter_map(|&index| {
             let node = &self.nodes[index];
-            let is_waiting = node.txop_end.is_none() && (node.is_bulk || !node.queue.is_empty());
-            let get_busy_end = || self.get_carrier(index).get_busy_end(index);
+            let is_waiting = node.txop_end.is_none()
+                && self.nodes[index ^ 1].txop_end.is_none()
+                && (node.is_bulk || !node.queue.is_empty());
+            let get_busy_end = || self.get_carrier(index).get_busy_end(get_radio(index));
             is_waiting.then(|| (node.backoff.compute_access_time(get_busy_end()), index))
         });
         self.next_access = accesses.min();
@@ -232,7 +255,7 @@ impl<T> Medium<T> {
         if node.txop_end.is_some() && data_us + SIFS_US + ack_us > available_us {
             return false;
         }
-        let receiver = if index == ACCESS_POINT { station } else { ACCESS_POINT };
+        let receiver = if get_radio(index) == ACCESS_POINT { station } else { ACCESS_POINT };
         self.start_ppdu(now, index, PpduKind::Data { receiver, ack_us }, data_us);
         true
     }
@@ -257,7 +280,7 @@ impl<T> Medium<T> {
             let node = &mut self.nodes[index];
             let carrier = &self.carriers[node.carrier_index];
             if carrier.group_mask & group_mask != 0 {
-                node.backoff.subtract_idle_slots(now - 1, carrier.get_busy_end(index));
+                node.backoff.subtract_idle_slots(now - 1, carrier.get_busy_end(get_radio(index)));
             }
             node.backoff.slot_count > 0
                 || node.txop_end.is_some()
@@ -315,7 +338,7 @@ impl<T> Medium<T> {
         for carrier in &mut self.carriers[1 + usize::from(skips_headsets)..] {
             if carrier.group_mask & decoding_mask != 0 && (is_cancelled || end > carrier.nav_end) {
                 (carrier.nav_end, carrier.nav_holder) =
-                    (if is_cancelled { now } else { end }, holder);
+                    (if is_cancelled { now } else { end }, get_radio(holder));
             }
         }
     }
@@ -328,7 +351,7 @@ impl<T> Medium<T> {
         receiver: usize,
         deliveries: &mut Vec<T>,
     ) -> bool {
-        let station = if sender == ACCESS_POINT { receiver } else { sender };
+        let station = if get_radio(sender) == ACCESS_POINT { receiver } else { get_radio(sender) };
         if let Some(outages) = &mut self.nodes[station].outages {
             let (loss_percent, loss_burst_ms) = (WEAK_OUTAGE_PERCENT, WEAK_OUTAGE_MS);
             let config = LinkConfig { loss_percent, loss_burst_ms, ..LinkConfig::default() };
@@ -353,7 +376,9 @@ impl<T> Medium<T> {
             return self.schedule_event(now + SIFS_US, Event::ContinueTxop { sender });
         }
         node.backoff.failed_at = now;
-        if node.has_acknowledgement {
+        let has_acknowledgement = node.has_acknowledgement;
+        self.nodes[sender ^ 1].backoff.failed_at = now;
+        if has_acknowledgement {
             self.schedule_event(now + PIFS_US, Event::ContinueTxop { sender });
         } else {
             self.release_channel(sender);

@@ -9,6 +9,7 @@ mod queue;
 
 use medium::Medium;
 use power_save::PowerSave;
+use queue::Frame;
 
 use super::link::Direction;
 use crate::random::SeededRng;
@@ -23,6 +24,7 @@ pub struct CellDatagram<T> {
     pub direction: Direction,
     /// The size of the UDP payload.
     pub byte_count: usize,
+    pub is_best_effort: bool,
     pub payload: T,
 }
 
@@ -78,8 +80,9 @@ impl<T> Cell<T> {
         self.time = self.time.max(now);
         let Station { node_index, power_save } = &mut self.stations[station_index];
         if power_save.try_stay_awake(self.time) {
-            let CellDatagram { direction, byte_count, payload } = datagram;
-            self.medium.queue_frame(self.time, *node_index, direction, byte_count, Some(payload));
+            let CellDatagram { direction, byte_count, is_best_effort, payload } = datagram;
+            let frame = Frame::new(self.time, *node_index, byte_count, Some(payload));
+            self.medium.queue_frame(self.time, direction, is_best_effort, frame);
         } else if let Some(time) = power_save.hold_datagram(self.time, datagram.direction, datagram)
         {
             self.wake_ups.push(HarnessTime(time), station_index);
@@ -101,14 +104,8 @@ impl<T> Cell<T> {
                 self.send_datagram(now, index, datagram);
             }
         } else {
-            let node_index = self.flood_node_index;
-            self.medium.queue_frame(
-                now,
-                node_index,
-                Direction::Downlink,
-                FLOOD_DATAGRAM_SIZE,
-                None,
-            );
+            let frame = Frame::new(now, self.flood_node_index, FLOOD_DATAGRAM_SIZE, None);
+            self.medium.queue_frame(now, Direction::Downlink, false, frame);
             self.next_flood_at = Some(now + FLOOD_INTERVAL_US);
         }
     }

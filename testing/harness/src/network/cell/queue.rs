@@ -10,7 +10,7 @@ const LIFETIME_US: u64 = 500_000;
 
 pub struct Frame<T> {
     /// The node index of the station that sends or receives it.
-    station: usize,
+    pub station: usize,
     byte_count: usize,
     /// `None` once delivered, and for background traffic.
     payload: Option<T>,

@@ -78,7 +78,13 @@ impl Gateway {
             // In this order, a preemption between the two reads only makes `relay_time` later.
             let (age, now) = (arrival.time.elapsed().unwrap_or_default(), clock.get_time());
             let payload = arrival.payload[..].into();
-            let datagram = TunnelDatagram { socket, node_index, relay_time: now - age, payload };
+            let datagram = TunnelDatagram {
+                socket,
+                node_index,
+                relay_time: now - age,
+                is_best_effort: arrival.is_best_effort,
+                payload,
+            };
             self.socket.queue_datagram(now, peer, &datagram);
         }
     }

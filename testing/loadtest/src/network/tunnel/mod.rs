@@ -83,17 +83,24 @@ impl Tunnel {
         }
         let gateway = self.layout.addresses[worker_index][self.shard_index % TUNNEL_ADDRESS_COUNT];
         let socket = SocketId { device_index, generation: self.generations[device_index] };
-        let datagram = TunnelDatagram { socket, node_index, relay_time, payload: payload.into() };
+        let datagram = TunnelDatagram {
+            socket,
+            node_index,
+            relay_time,
+            is_best_effort: false,
+            payload: payload.into(),
+        };
         self.socket.queue_datagram(self.clock.get_time(), gateway, &datagram);
         true
     }
 
     /// Sends what is due, runs the gateways, and passes each downlink datagram to `handle_datagram`,
-    /// after its device's index, its send time and its source. It does not block.
+    /// after its device's index, its send time, its source and whether it is best effort. It does
+    /// not block.
     pub fn exchange_packets(
         &mut self,
         timers: &mut TimerStats,
-        mut handle_datagram: impl FnMut(usize, HarnessTime, SocketAddr, &[u8]),
+        mut handle_datagram: impl FnMut(usize, HarnessTime, SocketAddr, bool, &[u8]),
     ) -> io::Result<()> {
         self.socket.send_due_packets(self.clock.get_time());
         self.gateways
@@ -101,12 +108,20 @@ impl Tunnel {
             .try_for_each(|gateway| gateway.forward_datagrams(&self.clock, timers))?;
         let datagrams = self.socket.receive_datagrams();
         let now = self.clock.get_time();
-        for (_, TunnelDatagram { socket, node_index, relay_time, payload }) in datagrams {
+        for (_, TunnelDatagram { socket, node_index, relay_time, is_best_effort, payload }) in
+            datagrams
+        {
             if self.generations.get(socket.device_index) == Some(&socket.generation)
                 && let Some(node) = self.addresses.nodes.get(node_index)
             {
                 timers.record_timer(relay_time, now);
-                handle_datagram(socket.device_index, relay_time, node.bound, &payload);
+                handle_datagram(
+                    socket.device_index,
+                    relay_time,
+                    node.bound,
+                    is_best_effort,
+                    &payload,
+                );
             }
         }
         Ok(())

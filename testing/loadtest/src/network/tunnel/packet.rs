@@ -20,6 +20,8 @@ pub struct TunnelDatagram {
     pub node_index: usize,
     /// When the link model delivers an uplink datagram, or when the relay sent a downlink one.
     pub relay_time: HarnessTime,
+    /// The relay's mark; false for an uplink datagram, which has already crossed the radio.
+    pub is_best_effort: bool,
     pub payload: Box<[u8]>,
 }
 
@@ -59,6 +61,7 @@ mod tests {
             socket: SocketId { device_index: usize::MAX, generation: 1 },
             node_index: size,
             relay_time: HarnessTime(size as u64),
+            is_best_effort: size.is_multiple_of(2),
             payload: vec![size as u8; size].into(),
         };
         let datagrams: Vec<_> = (0..=MAX_DATAGRAM_SIZE).map(create_datagram).collect();

@@ -12,8 +12,8 @@ use crate::network::NodeAddresses;
 struct Testbed {
     relay: UdpSocket,
     tunnels: [Tunnel; 2],
-    /// The device index and the payload of each received downlink datagram.
-    downlinks: Vec<(usize, Vec<u8>)>,
+    /// The device index, `is_best_effort` and the payload of each received downlink datagram.
+    downlinks: Vec<(usize, bool, Vec<u8>)>,
 }
 
 impl Testbed {
@@ -51,8 +51,9 @@ impl Testbed {
         let deadline = Instant::now() + Duration::from_secs(30);
         while Instant::now() < deadline {
             for tunnel in &mut self.tunnels {
-                let record_downlink =
-                    |index, _, _, payload: &[u8]| self.downlinks.push((index, payload.into()));
+                let record_downlink = |index, _, _, is_best_effort, payload: &[u8]| {
+                    self.downlinks.push((index, is_best_effort, payload.into()))
+                };
                 tunnel.exchange_packets(&mut TimerStats::default(), record_downlink).unwrap();
             }
             if let Some(result) = poll_result(self) {
@@ -84,10 +85,10 @@ fn each_headset_socket_has_its_own_address_at_the_relay() {
     let mut testbed = Testbed::start();
     let sources = [0, 1, 0].map(|device_index| testbed.connect_device(device_index));
     for (payload, source) in (0..).zip(sources) {
-        testbed.relay.send_to(&[payload], source).unwrap();
+        quayvox_node::udp::send_datagram(&testbed.relay, source, &[payload], payload == 2).unwrap();
     }
     testbed.exchange_until(|testbed| (testbed.downlinks.len() >= 2).then_some(()));
-    assert_eq!(testbed.downlinks, [(1, vec![1]), (0, vec![2])]);
+    assert_eq!(testbed.downlinks, [(1, false, vec![1]), (0, true, vec![2])]);
 }
 
 #[test]

@@ -172,7 +172,7 @@ def test_an_acknowledged_row_holds_one_acknowledgement(console, crew, talker):
 
 
 def test_an_emergency_keeps_the_channel_where_it_was_raised(console, cluster, crew, talker):
-    row = console.page.locator(".alerts .banner", has_text=crew.talker)
+    row = console.page.locator(".alerts .banner:has(time)", has_text=crew.talker)
     talker.send_command("emergency")
     row.wait_for()
     cluster.run_ctl("move", crew.talker, f"--from={crew.channel}", f"--to={crew.other_channel}")

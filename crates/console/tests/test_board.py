@@ -194,7 +194,7 @@ def test_emergency_is_shown_on_any_page(console: Console, crew: Crew, talker: He
     console.click_button("Acknowledge")
     wait_until(lambda: talker.find_events("emergency_acknowledged"))
     expect(console.page).to_have_title("Quayvox")
-    notice = console.page.locator(".alerts .banner", has_text=crew.talker)
+    notice = console.page.locator(".alerts .banner:has(time)", has_text=crew.talker)
     notice.get_by_role("button", name="Dismiss").click()
     expect(notice).to_have_count(0)
 

@@ -65,6 +65,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Finding the capacity of a line between sites](line-capacity.md)
 - [Clock offset between the ends of a link](link-clock.md)
 - [Two links](two-links.md)
+- [Stale NAT entries](stale-nat-entries.md)
 - [Reliable transport: tuning QUIC for lossy Wi-Fi and for partitions](quic-transport.md)
 - [When a headset changes its primary relay](headset-failover.md)
 - [Whether the link or the CPU allows each missed target](capacity-limits.md)

@@ -1,7 +1,6 @@
 //! The handle through which other threads reach the engine thread and the interface.
 
 use std::io;
-use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -11,6 +10,7 @@ use quayvox_headset::{AccessPoint, LinkIndex};
 use quayvox_node::{Clock, Waker};
 
 use crate::command::Command;
+use crate::network::link_sockets::LinkSockets;
 use crate::notice::Notice;
 
 const INPUT_CAPACITY: usize = 16;
@@ -34,7 +34,7 @@ pub enum Input {
         are_lost: bool,
     },
     /// Replaces the socket of a link.
-    LinkSocket(LinkIndex, UdpSocket),
+    LinkSocket(LinkIndex, LinkSockets),
     Radio(RadioState),
     Stop(anyhow::Result<()>),
 }

@@ -74,7 +74,9 @@ impl EngineLoop {
             }
         }
         let sources = options.collect_link_sources()?;
-        let sockets = open_links(&sources, get_wildcard_address(&topology), context)?;
+        let relay =
+            topology.iter_site_relays(settings.engine.site).next().map(|relay| relay.address);
+        let sockets = open_links(&sources, get_wildcard_address(&topology), relay, context)?;
         spawn_radio_monitor(sources.clone(), context.clone())?;
         let devices = Devices::open(options, context)?;
 

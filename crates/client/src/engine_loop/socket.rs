@@ -1,7 +1,6 @@
 //! The client's UDP sockets. Kernel timestamps keep arrival times exact, however late they are read.
 
 use std::io;
-use std::net::UdpSocket;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, SystemTime};
 
@@ -12,12 +11,13 @@ use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE};
 use quayvox_protocol::time::LocalTime;
 
 use super::wake_plan::MAX_RECEIVE_DELAY;
+use crate::network::link_sockets::LinkSockets;
 
 const BATCH_CAPACITY: usize = 32;
 
 pub struct ClientSockets {
     /// Indexed by `LinkIndex`.
-    sockets: [Option<UdpSocket>; 2],
+    sockets: [Option<LinkSockets>; 2],
     clock: Clock,
     receive_batch: ReceiveBatch,
     /// The latest time passed to the stack, whose time must not decrease.
@@ -25,7 +25,7 @@ pub struct ClientSockets {
 }
 
 impl ClientSockets {
-    pub fn new(sockets: [Option<UdpSocket>; 2], clock: Clock) -> Self {
+    pub fn new(sockets: [Option<LinkSockets>; 2], clock: Clock) -> Self {
         Self {
             sockets,
             clock,
@@ -34,24 +34,30 @@ impl ClientSockets {
         }
     }
 
-    pub fn replace_socket(&mut self, link: LinkIndex, socket: UdpSocket) {
+    pub fn replace_socket(&mut self, link: LinkIndex, socket: LinkSockets) {
         self.sockets[link as usize] = Some(socket);
     }
 
     /// Passes a batch of each socket's datagrams to `stack`. Returns whether the sockets are empty.
     pub fn receive_datagrams(&mut self, stack: &mut HeadsetStack<Headset>) -> io::Result<bool> {
         let mut is_empty = true;
-        for socket in self.sockets.iter().flatten() {
-            let datagrams = self.receive_batch.receive_timestamped(socket)?;
-            is_empty &= datagrams.len() < BATCH_CAPACITY;
-            // In this order, a preemption between the readings makes no arrival time too early.
-            let (wall_time, now) = (SystemTime::now(), self.clock.now());
-            for (source, timestamp, payload) in datagrams {
-                let age = timestamp.and_then(|timestamp| wall_time.duration_since(timestamp).ok());
-                // The limit bounds the error from a step of the wall clock.
-                let age = age.map_or(Duration::ZERO, |age| age.min(MAX_RECEIVE_DELAY));
-                self.latest_time = self.latest_time.max(now - age);
-                stack.handle_datagram(self.latest_time, source, payload);
+        for link in self.sockets.iter_mut().flatten() {
+            for index in 0..link.get_sockets().len() {
+                let socket = link.get_sockets()[index].clone();
+                let datagrams = self.receive_batch.receive_timestamped(&socket)?;
+                is_empty &= datagrams.len() < BATCH_CAPACITY;
+                // In this order, a preemption between the readings makes no arrival time too early.
+                let (wall_time, now) = (SystemTime::now(), self.clock.now());
+                for (source, timestamp, payload) in datagrams {
+                    let age =
+                        timestamp.and_then(|timestamp| wall_time.duration_since(timestamp).ok());
+                    // The limit bounds the error from a step of the wall clock.
+                    let age = age.map_or(Duration::ZERO, |age| age.min(MAX_RECEIVE_DELAY));
+                    self.latest_time = self.latest_time.max(now - age);
+                    if link.record_datagram(now, (index, source), payload) {
+                        stack.handle_datagram(self.latest_time, source, payload);
+                    }
+                }
             }
         }
         Ok(is_empty)
@@ -63,7 +69,9 @@ impl ClientSockets {
         while let Some(transmit) = stack.poll_transmit(now, &mut buffer) {
             let datagram = &buffer[..transmit.length];
             let links = stack.engine.select_links(now, datagram).iter();
-            for socket in links.flat_map(|link| &self.sockets[*link as usize]) {
+            for link in links {
+                let Some(link) = &mut self.sockets[*link as usize] else { continue };
+                let socket = link.select_socket(now, transmit.destination);
                 // A missing interface or a full buffer is packet loss.
                 let _ = send_datagram(
                     socket,
@@ -76,6 +84,6 @@ impl ClientSockets {
     }
 
     pub fn iter_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.sockets.iter().flatten().map(AsFd::as_fd)
+        self.sockets.iter().flatten().flat_map(LinkSockets::get_sockets).map(AsFd::as_fd)
     }
 }

@@ -30,7 +30,7 @@ fn decode_samples(bytes: &[u8]) -> impl Iterator<Item = f32> {
 }
 
 /// Takes onset times in ms. A tone that was lost counts with the delay of the next one.
-fn check_delays(description: &str, input_times: &[f64], output_times: &[f64]) {
+fn check_delays(description: &str, percentile: usize, input_times: &[f64], output_times: &[f64]) {
     assert_eq!(input_times.len(), TONE_COUNT);
     let find_delay = |start: &f64| {
         output_times.iter().find(|end| *end > start).unwrap_or(&f64::INFINITY) - start
@@ -40,11 +40,12 @@ fn check_delays(description: &str, input_times: &[f64], output_times: &[f64]) {
         println!("measured: tone {index} through {description}: {delay:.1} ms");
     }
     delays.sort_by(f64::total_cmp);
-    let [median, p90, max] = [50, 90, 100].map(|percent| delays[TONE_COUNT * percent / 100 - 1]);
+    let [median, tail, max] =
+        [50, percentile, 100].map(|percent| delays[TONE_COUNT * percent / 100 - 1]);
     println!(
-        "measured: tone delay through {description}: median {median:.1} ms, p90 {p90:.1} ms, max {max:.1} ms"
+        "measured: tone delay through {description}: median {median:.1} ms, p{percentile} {tail:.1} ms, max {max:.1} ms"
     );
-    assert!(p90 <= MAX_DELAY_MS);
+    assert!(tail <= MAX_DELAY_MS);
 }
 
 /// A block is written when its last sample is captured, and starts to play when it is read.
@@ -78,27 +79,41 @@ fn measures_the_tone_delay_through_pipes() {
     listener.stop_with_signal(libc::SIGTERM);
     let onsets = find_onsets(generate_tones()).into_iter();
     let input_times: Vec<_> = onsets.map(|index| start_ms + index as f64 / 48.0).collect();
-    check_delays("pipes", &input_times, &reader.join().unwrap());
+    check_delays("pipes", 90, &input_times, &reader.join().unwrap());
+}
+
+#[test]
+#[ignore = "needs an idle machine"]
+fn measures_the_tone_delay_through_pulseaudio() {
+    // A null sink's monitor delivers a period before it sounds, which a microphone cannot.
+    measure_server_delay("PulseAudio", SoundServer::start, 5.0);
+}
+
+#[test]
+#[ignore = "needs an idle machine"]
+fn measures_the_tone_delay_through_pipewire() {
+    measure_server_delay("PipeWire", SoundServer::start_pipewire, 0.0);
 }
 
 /// The microphone and the earpiece are the two channels of one recording.
-#[test]
-#[ignore = "needs an idle machine"]
-fn measures_the_tone_delay_through_a_sound_server() {
-    /// A null sink's monitor delivers a period before it sounds, which a microphone cannot.
-    const MONITOR_LEAD_MS: f64 = 5.0;
+fn measure_server_delay(
+    name: &str,
+    start_server: fn(&DevCluster) -> SoundServer,
+    monitor_lead_ms: f64,
+) {
     let (cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
     let _proxies = [WifiProxy::start(&anna, 1), WifiProxy::start(&ben, 2)];
-    let server = SoundServer::start(&cluster);
+    let server = start_server(&cluster);
     for module in [
         "null-sink sink_name=card rate=48000 channels=2 norewinds=1",
-        "remap-source source_name=left master=card.monitor channels=1 channel_map=mono master_channel_map=left remix=no",
-        "remap-sink sink_name=right master=card channels=1 channel_map=mono master_channel_map=right remix=no",
+        "remap-source source_name=left master=card.monitor channels=1 channel_map=mono master_channel_map=front-left remix=no",
+        "remap-sink sink_name=right master=card channels=1 channel_map=mono master_channel_map=front-right remix=no",
     ] {
         server.run_pactl(&format!("load-module module-{module}"));
     }
-    let _listener = server.start_headset(&ben, "none", "--no-cues --output pulse:right");
-    let _talker = server.start_headset(&anna, "pulse:left", "--talk open --output none");
+    wait_until("the devices exist", || server.run_pactl("list short sinks").contains("right"));
+    let mut listener = server.start_headset(&ben, "none", "--no-cues --output pulse:right");
+    let mut talker = server.start_headset(&anna, "pulse:left", "--talk open --output none");
     let [input_path, output_path] = ["input.raw", "output.raw"].map(|name| cluster.get_path(name));
     std::fs::write(&input_path, encode_samples(generate_tones().flat_map(|sample| [sample, 0.0])))
         .unwrap();
@@ -116,13 +131,19 @@ fn measures_the_tone_delay_through_a_sound_server() {
     expect_success(create_command("pacat", "card", &input_path).output().unwrap());
     thread::sleep(Duration::from_millis(500));
     recorder.stop_with_signal(libc::SIGTERM);
+    let delays =
+        [&mut talker, &mut listener].map(|headset| headset.get_status()["device_delay_ms"].clone());
+    println!(
+        "measured: device delays on {name}: talker {} ms, listener {} ms",
+        delays[0], delays[1]
+    );
     let bytes = std::fs::read(output_path).unwrap();
     let [input_times, output_times] =
-        [(0, 0.0), (1, MONITOR_LEAD_MS)].map(|(channel, offset_ms)| {
+        [(0, 0.0), (1, monitor_lead_ms)].map(|(channel, offset_ms)| {
             let onsets = find_onsets(decode_samples(&bytes).skip(channel).step_by(2));
             onsets.into_iter().map(|index| index as f64 / 48.0 + offset_ms).collect::<Vec<_>>()
         });
-    check_delays("a sound server", &input_times, &output_times);
+    check_delays(name, 95, &input_times, &output_times);
 }
 
 #[test]

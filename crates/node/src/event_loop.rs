@@ -9,7 +9,7 @@ use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Persistent, T
 use quayvox_protocol::time::LocalTime;
 
 use crate::disk::DiskWriter;
-use crate::udp::{ReceiveBatch, SendBatch};
+use crate::udp::{ReceiveBatch, SendBatch, allow_fragmentation};
 use crate::{Clock, Disk, QuicTransport, Waker};
 
 const BATCH_SIZE: usize = 64;
@@ -46,6 +46,7 @@ impl EventLoop {
         socket: UdpSocket,
         mut transport: QuicTransport,
     ) -> io::Result<Self> {
+        allow_fragmentation(&socket)?;
         // At any other priority it delays voice; see `journal/connection-storm.md`.
         transport.set_handshake_thread_setup(crate::process::set_idle_priority);
         Ok(Self {

@@ -31,7 +31,6 @@ pub(crate) fn bind_socket_group(
     // The filter returns an index into the group, whose order is the order of binding.
     let voice = (0..worker_count).map(|_| bind_member()).collect::<io::Result<_>>()?;
     let quic = bind_member()?;
-    allow_fragmentation(&quic)?;
     let gateway = bind_member()?;
     allow_fragmentation(&gateway)?;
     let mut instructions = create_steering_filter(worker_count as u32);

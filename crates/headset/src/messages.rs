@@ -191,10 +191,10 @@ impl Headset {
         }
     }
 
+    /// Each ping states the confirmed view. One leaves early if a relay waits for it.
     pub(crate) fn confirm_view(&mut self, now: LocalTime) {
-        if let Some(revision) = self.views.take_due_confirmation(now) {
-            let message = HeadsetMessage::ViewApplied(revision.into());
-            self.connections.broadcast_message(message, &mut self.outputs);
+        if self.views.confirm_due_views(now) {
+            self.connections.request_ping(now);
         }
     }
 }

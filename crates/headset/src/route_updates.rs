@@ -116,9 +116,9 @@ impl Headset {
             remove_all_routes(&mut routes);
         } else {
             remove_call(&mut routes, self.find_hidden_call());
-            self.views.talker_names.extend_view(&mut routes);
             self.alert_channels
                 .extend_view(&mut routes, |sender| self.emergencies.carries_voice(sender));
+            self.views.talker_names.extend_view(&mut routes);
         }
         let settings = self.lock.pending_settings.take_if(|_| wearer.is_some());
         let previous = self.routes.replace(routes.clone());

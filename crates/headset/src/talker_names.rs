@@ -26,15 +26,22 @@ impl TalkerNames {
         is_new
     }
 
-    /// Lists the named speakers in the slices of `view`. No right changes.
+    /// Adds the named speakers whom no channel of `view` lists to its summarized slices. No right changes.
     pub fn extend_view(&self, view: &mut Arc<View>) {
         if self.0.is_empty() || view.summaries.is_empty() {
             return;
         }
-        let View { user, channels, patched, summaries, .. } = Arc::make_mut(view);
+        // The view keeps a listed name current.
+        let is_listed = |talker: &UserId| {
+            let mut lists =
+                view.iter_slices().filter(|slice| !view.summaries.contains_key(&slice.id));
+            *talker == view.user.id || lists.any(|slice| slice.speakers.contains_key(talker))
+        };
+        let names = Vec::from_iter(self.0.iter().filter(|(talker, _)| !is_listed(talker)));
+        let View { channels, patched, summaries, .. } = Arc::make_mut(view);
         for slice in channels.iter_mut().chain(patched) {
             let Some(runs) = summaries.get(&slice.id) else { continue };
-            for (talker, name) in self.0.iter().filter(|(talker, _)| *talker != user.id) {
+            for (talker, name) in &names {
                 let Some(right) = runs.get_speak_right(*talker) else { continue };
                 let speaker = Speaker {
                     name: name.clone(),

@@ -20,8 +20,8 @@ pub(crate) struct ViewStore {
     /// The applied revisions that no relay has been told of, and when to tell them; oldest first.
     confirmations: VecDeque<(LocalTime, Revision)>,
     pub confirmed_revision: Option<Revision>,
-    /// The oldest applied revision whose relay expects `ViewApplied`.
-    unanswered_revision: Option<Revision>,
+    /// The newest unconfirmed revision that was not paced.
+    urgent_revision: Option<Revision>,
     /// The last view that each relay sent reliably.
     bases: BTreeMap<ConnectionId, Arc<View>>,
     /// Those that preceded `applied`; oldest first.
@@ -51,13 +51,16 @@ impl ViewStore {
         self.confirmations.push_back((due_at, revision));
     }
 
-    /// Advances `confirmed_revision`, and returns it if a relay expects `ViewApplied`.
-    pub fn take_due_confirmation(&mut self, now: LocalTime) -> Option<Revision> {
-        let pop_due = || self.confirmations.pop_front_if(|(due_at, _)| *due_at <= now);
-        self.confirmed_revision = Some(std::iter::from_fn(pop_due).last()?.1);
-        self.unanswered_revision.take_if(|revision| Some(*revision) <= self.confirmed_revision)?;
-        self.unanswered_revision = self.confirmations.back().map(|(_, revision)| *revision);
-        self.confirmed_revision
+    /// Advances `confirmed_revision`. Returns whether it has reached a view that was not paced.
+    pub fn confirm_due_views(&mut self, now: LocalTime) -> bool {
+        while let Some((_, revision)) =
+            self.confirmations.pop_front_if(|(due_at, _)| *due_at <= now)
+        {
+            self.confirmed_revision = Some(revision);
+        }
+        self.urgent_revision
+            .take_if(|revision| Some(*revision) <= self.confirmed_revision)
+            .is_some()
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
@@ -93,7 +96,7 @@ impl ViewStore {
             Ok(view) => {
                 self.bases.extend(connection.zip(Some(view.clone())));
                 if is_newer && !update.is_paced {
-                    self.unanswered_revision.get_or_insert(revision);
+                    self.urgent_revision = Some(revision);
                 }
                 Ok(is_newer.then_some(view))
             }

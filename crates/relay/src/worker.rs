@@ -87,6 +87,7 @@ pub(crate) enum Instruction {
         index: u32,
         revision: Revision,
         body: bytes::Bytes,
+        is_paced: bool,
     },
     SetDestinations(ChannelId, Destinations),
     SetTrunk(Box<TrunkSetup>),

@@ -39,7 +39,7 @@ pub struct ViewUpdate {
     channels: Vec<SliceRecord>,
     #[prost(uint32, repeated, tag = 6)]
     patched_channels: Vec<u32>,
-    /// Many headsets get this change together, so only their next pings confirm it.
+    /// Many headsets get this change together, so none confirms it before its next regular ping.
     #[prost(bool, tag = 7)]
     pub is_paced: bool,
     #[prost(message, repeated, tag = 8)]

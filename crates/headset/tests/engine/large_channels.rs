@@ -3,6 +3,7 @@
 use quayvox_control::EffectTracker;
 use quayvox_headset::{Event, TalkMode};
 use quayvox_protocol::storage::DiskState;
+use quayvox_routing::operation::UpdateUser;
 use quayvox_routing::{MAX_LISTED_SPEAKER_COUNT, Operation, UserId};
 
 use crate::testbed::*;
@@ -43,6 +44,20 @@ fn a_talker_is_named_and_heard_from_the_first_frame() {
     });
     let speakers = &routes.unwrap().channels[0].speakers;
     assert_eq!((speakers.len(), &*speakers[&UserId(1)].name), (2, "user-0"));
+}
+
+#[test]
+fn a_name_from_an_earlier_burst_does_not_hide_a_listed_one() {
+    let mut testbed = start_large_crew(2);
+    testbed.send_burst(200);
+    testbed.apply_change(
+        ["user-0", "user-1"].map(|user| Operation::join_channel(user, "dispatch", false)),
+    );
+    let (user, name) = ("user-0".into(), Some("Clara".into()));
+    testbed.apply_change([UpdateUser { user, name, ..Default::default() }.into()]);
+    let routes = testbed.clients[LISTENER].engine.get_routes().unwrap();
+    let speakers = routes.iter_slices().filter_map(|slice| slice.speakers.get(&UserId(1)));
+    assert_eq!(Vec::from_iter(speakers.map(|speaker| &*speaker.name)), ["Clara"]);
 }
 
 #[test]

@@ -111,7 +111,7 @@ fn talker_and_listener_both_move() {
 fn audio_that_overtakes_the_view_is_held_and_plays_once_the_view_arrives() {
     let mut testbed = Testbed::start(2);
     testbed.apply_change([Operation::mute_user("user-0")]);
-    testbed.clients[LISTENER].receives_messages = false;
+    testbed.withhold_views(LISTENER);
     testbed.apply_change([Operation::unmute_user("user-0")]);
     testbed.press_talk(TALKER);
     testbed.advance_millis(40);

@@ -227,7 +227,7 @@ fn repeated_digital_silence_of_900_ms_sounds_no_alarm() {
 fn a_closed_gate_warns_both_ends() {
     let mut testbed = start_lift(2, 0);
     testbed.apply_change([Operation::mute_user("user-0")]);
-    testbed.clients[DRIVER].receives_messages = false;
+    testbed.withhold_views(DRIVER);
     testbed.apply_change([Operation::unmute_user("user-0")]);
     testbed.advance_millis(1700);
     assert_both_warned(&testbed);

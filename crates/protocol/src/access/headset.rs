@@ -12,8 +12,8 @@ use crate::signing::SignedRights;
 pub enum HeadsetMessage {
     #[prost(message, tag = "1")]
     Attach(Attach),
-    /// The view is installed, and revoked talkers' audio is cleared. Sent to both relays, unless
-    /// the update was paced.
+    /// The view is installed, and revoked talkers' audio is cleared. Only a headset of 0.2.1 sends it;
+    /// each ping states the same.
     #[prost(message, tag = "2")]
     ViewApplied(WireRevision),
     /// Sent to the primary with `Statistics`, or in a pause of speech.

@@ -13,8 +13,12 @@ use super::timers::Timer;
 use super::views::Pace;
 use crate::slots::compute_next_slot;
 
-/// The longest wait of a primary's message.
+/// The usual longest wait of a primary's message.
 const PRIMARY_PERIOD: Duration = Duration::from_millis(100);
+/// A change to the own rights of more sessions is a *large batch*. Each of them also confirms its
+/// stored rights to both relays, which a full access point carries only in the longer period.
+const MAX_SMALL_BATCH_SIZE: usize = 24;
+const LARGE_BATCH_PERIOD: Duration = Duration::from_millis(300);
 /// What a standby sends is rarely news to the headset.
 const STANDBY_PERIOD: Duration = Duration::from_millis(500);
 
@@ -23,9 +27,21 @@ const STANDBY_PERIOD: Duration = Duration::from_millis(500);
 pub(super) struct Pacer {
     slots: BTreeMap<ConnectionId, LocalTime>,
     queue: BTreeSet<(LocalTime, ConnectionId)>,
+    large_batch_ends_at: LocalTime,
 }
 
 impl Pacer {
+    /// Records a change to the own rights of `session_count` sessions.
+    pub fn record_batch(&mut self, now: LocalTime, session_count: usize) {
+        if session_count > MAX_SMALL_BATCH_SIZE {
+            self.large_batch_ends_at = now + LARGE_BATCH_PERIOD;
+        }
+    }
+
+    pub fn has_large_batch(&self, now: LocalTime) -> bool {
+        now < self.large_batch_ends_at
+    }
+
     /// Queues `connection` for the next slot of `user`, unless it waits for an earlier one.
     pub fn schedule(
         &mut self,
@@ -58,7 +74,11 @@ impl Coordinator {
     pub(super) fn request_slot(&mut self, now: LocalTime, connection: ConnectionId) {
         let Some(session) = self.sessions.by_connection.get(&connection) else { return };
         let is_awaited = session.state.is_primary || session.state.applied.is_none();
-        let period = if is_awaited { PRIMARY_PERIOD } else { STANDBY_PERIOD };
+        let period = match is_awaited {
+            true if self.pacer.has_large_batch(now) => LARGE_BATCH_PERIOD,
+            true => PRIMARY_PERIOD,
+            false => STANDBY_PERIOD,
+        };
         self.pacer.schedule(now, connection, session.user, period);
         self.schedule_pacing();
     }

@@ -333,7 +333,7 @@ impl Coordinator {
         let (mut connections, mut channels, mut has_new_topology) =
             (BTreeMap::new(), BTreeSet::new(), false);
         for affected in changes.iter().chain(&overridden) {
-            self.choose_paces(&snapshot, affected, &mut connections);
+            self.choose_paces(now, (&snapshot, affected), &mut connections);
             channels.extend(affected.channels.iter().copied());
             has_new_topology |= affected.topology;
             self.mark_affected_channels(&snapshot, affected);

@@ -16,20 +16,28 @@ use super::Coordinator;
 use super::alert_routes::update_alert_channels;
 use crate::worker::Instruction;
 
-/// A reachable headset that has not answered an update after this long gets a whole view.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for an update that only a ping confirms. Slow pings are 1.32 s apart.
-const PING_TIMEOUT: Duration = Duration::from_secs(2);
-/// This many headsets of one access point can answer both relays at once without making speech late.
-const MAX_IMMEDIATE_USER_COUNT: usize = 16;
+/// A reachable headset that has not confirmed an update after this long gets a whole view. Slow pings
+/// are 1.32 s apart.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a primary that expects an early ping.
+const EARLY_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a relay with old routes reconsiders a starting headset.
+const FIRST_VIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// This many headsets of one access point can acknowledge both relays at once without making speech late.
+const MAX_IMMEDIATE_USER_COUNT: usize = 8;
+/// The same for a record, and the early ping that confirms it.
+const MAX_PROMPT_LISTENER_COUNT: usize = 16;
 
-/// When a session's reliable messages leave. In ascending urgency.
+/// When a session's messages leave. In ascending urgency.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pace {
-    /// They wait for its slot.
+    /// They wait for its slot, unless another datagram carries them.
     Paced,
     /// Its slot has come. A standby leaves the view to the primary.
     InSlot,
+    /// At once, as a record if possible.
+    Prompt,
+    /// At once, and reliably.
     Immediate,
 }
 
@@ -37,34 +45,36 @@ impl Coordinator {
     /// Adds the sessions that `affected` concerns to `paces`. The changed users, and then the
     /// listeners of small channels, get it at once if they are few.
     pub(super) fn choose_paces(
-        &self,
-        snapshot: &Snapshot,
-        affected: &Affected,
+        &mut self,
+        now: LocalTime,
+        (snapshot, affected): (&Snapshot, &Affected),
         paces: &mut BTreeMap<ConnectionId, Pace>,
     ) {
         let count_listeners = |id: &ChannelId| {
-            let channel = snapshot.channels.get(id);
-            channel.map_or(0, |channel| {
-                snapshot.iter_audience(channel).take(1 + MAX_IMMEDIATE_USER_COUNT).count()
-            })
+            let channel = snapshot.channels.get(id).into_iter();
+            let listeners = channel.flat_map(|channel| snapshot.iter_audience(channel));
+            listeners.take(1 + MAX_PROMPT_LISTENER_COUNT).count()
         };
-        let is_few = |user_count: usize| user_count <= MAX_IMMEDIATE_USER_COUNT;
-        let crew_sizes = affected.slices.iter().map(count_listeners).filter(|count| is_few(*count));
-        let has_few_users = is_few(affected.users.len());
-        let has_few_crew_members = has_few_users && is_few(crew_sizes.sum());
-        let mut add_session = |connection, is_immediate| {
-            let pace = paces.entry(connection).or_insert(Pace::Paced);
-            *pace = if is_immediate { Pace::Immediate } else { *pace };
+        let is_small = |listener_count: usize| listener_count <= MAX_PROMPT_LISTENER_COUNT;
+        let crew_sizes = affected.slices.iter().map(count_listeners).filter(|size| is_small(*size));
+        let has_few_users = affected.users.len() <= MAX_IMMEDIATE_USER_COUNT;
+        let has_few_crew_members = has_few_users && is_small(crew_sizes.sum());
+        let mut add_session = |connection, pace: Pace| {
+            let known = paces.entry(connection).or_insert(pace);
+            *known = pace.max(*known);
         };
+        let mut changed_session_count = 0;
         for connection in affected.users.iter().flat_map(|id| self.sessions.iter_connections(*id)) {
-            add_session(connection, has_few_users);
+            add_session(connection, if has_few_users { Pace::Immediate } else { Pace::Paced });
+            changed_session_count += 1;
         }
         for id in &affected.slices {
-            let is_immediate = has_few_crew_members && is_few(count_listeners(id));
+            let is_prompt = has_few_crew_members && is_small(count_listeners(id));
             for connection in self.channels.iter_listeners(*id) {
-                add_session(connection, is_immediate);
+                add_session(connection, if is_prompt { Pace::Prompt } else { Pace::Paced });
             }
         }
+        self.pacer.record_batch(now, changed_session_count);
     }
 
     pub(super) fn synchronize_session(&mut self, now: LocalTime, connection: ConnectionId) {
@@ -142,7 +152,7 @@ impl Coordinator {
         if session.state.applied.is_none() && !recovery.is_current() && !recovery.accepts_minority()
         {
             // These routes are known to be old, so a starting headset exchanges only alerts.
-            session.views.await_revision(now, None, REPLY_TIMEOUT);
+            session.views.await_revision(now, None, FIRST_VIEW_INTERVAL);
             return None;
         }
         snapshot.build_view(session.subject)
@@ -186,41 +196,46 @@ impl Coordinator {
         if !may_send_views
             || revision < session.state.applied
             || revision == base.map(|base| base.revision)
-            || is_queued && pace < Pace::Immediate
+            || is_queued && pace < Pace::Prompt
         {
             return false;
         }
         // A standby has no base once a ping has shown that the primary's update is missing.
         let is_sender = session.state.is_primary || base.is_none();
-        let is_reliable = pace == Pace::Immediate || pace == Pace::InSlot && is_sender;
+        let is_due = pace >= Pace::Prompt || pace == Pace::InSlot && is_sender;
         // The user's rights and alert channels must arrive before the view.
-        let is_unordered = views.accepts_records
+        let may_use_record = views.accepts_records
+            && pace != Pace::Immediate
             && base.is_some_and(|base| base.get_rights_revision() == view.get_rights_revision())
             && session.sent_alert_channels.slices.is_empty();
-        let update = (is_reliable || is_unordered).then(|| {
+        let update = (is_due || may_use_record).then(|| {
             let mut update = if views.accepts_records {
                 view.diff_summarized(base, &mut self.summaries)
             } else {
                 view.diff(base)
             };
-            update.is_paced = pace < Pace::Immediate;
+            update.is_paced = pace < Pace::Prompt;
             update
         });
-        let timeout = if pace == Pace::Immediate { REPLY_TIMEOUT } else { PING_TIMEOUT };
+        let is_early = pace >= Pace::Prompt && session.state.is_primary;
+        let timeout = if is_early { EARLY_CONFIRMATION_TIMEOUT } else { CONFIRMATION_TIMEOUT };
         views.await_revision(now, revision, timeout);
         match update {
-            Some(update) if is_reliable => {
-                self.outbox.send_message(connection, RelayMessage::View(update).into_bytes());
-                views.set_base(view);
-                false
-            }
-            Some(update) if update.encoded_len() <= Record::MAX_BODY_SIZE => {
-                let (index, body) = (session.address.index, update.encode_to_vec().into());
-                let instruction =
-                    Instruction::QueueViewUpdate { index, revision: view.revision, body };
+            Some(update) if may_use_record && update.encoded_len() <= Record::MAX_BODY_SIZE => {
+                let instruction = Instruction::QueueViewUpdate {
+                    index: session.address.index,
+                    revision: view.revision,
+                    body: update.encode_to_vec().into(),
+                    is_paced: update.is_paced,
+                };
                 self.outbox.instruct_worker(session.address.worker.into(), instruction);
                 views.queued_revision = revision;
                 views.add_unconfirmed(view);
+                false
+            }
+            Some(update) if is_due => {
+                self.outbox.send_message(connection, RelayMessage::View(update).into_bytes());
+                views.set_base(view);
                 false
             }
             _ => {

@@ -50,6 +50,7 @@ struct QueuedUpdate {
     revision: Revision,
     body: Bytes,
     queued_at: LocalTime,
+    is_paced: bool,
     is_sent: bool,
     /// The copies that are still due.
     remaining_count: u8,
@@ -85,22 +86,29 @@ impl ViewRecords {
 }
 
 impl Forwarder {
+    /// Unless `is_paced`, both relays start a datagram for it at once.
     pub(super) fn queue_view_update(
         &mut self,
         now: LocalTime,
         index: u32,
-        revision: Revision,
-        body: Bytes,
+        (revision, body): (Revision, Bytes),
+        is_paced: bool,
     ) {
         let Some((session, listener)) = self.table.get_mut(index) else { return };
         let remaining_count =
             if session.policy.has_redundancy { LOSSY_COPY_COUNT } else { CLEAN_COPY_COUNT };
         let records = listener.view_records.get_or_insert_default();
-        records.update =
-            Some(QueuedUpdate { revision, body, queued_at: now, is_sent: false, remaining_count });
-        if !std::mem::replace(&mut records.has_timer, true) {
+        records.update = Some(QueuedUpdate {
+            revision,
+            body,
+            queued_at: now,
+            is_paced,
+            is_sent: false,
+            remaining_count,
+        });
+        if !std::mem::replace(&mut records.has_timer, true) || !is_paced {
             let slot = compute_next_slot(now, listener.user, SLOT_PERIOD);
-            self.view_timers.set_deadline(index, Some(slot));
+            self.view_timers.set_deadline(index, Some(if is_paced { slot } else { now }));
         }
     }
 
@@ -118,6 +126,7 @@ impl Forwarder {
                 continue;
             };
             let is_sender = listener.is_primary
+                || !update.is_paced && !update.is_sent
                 || listener
                     .partner
                     .is_some_and(|partner| self.partners.check_failure(now, partner));

@@ -32,6 +32,12 @@ fn moves_at_the_rate_of_a_shift_change_make_no_speech_late_in_full_cells() {
 }
 
 #[test]
+fn crew_moves_make_no_speech_late_in_full_cells() {
+    let moves = MOVES.replace("yard", "team");
+    assert_targets(&run_briefly("speaker-list-churn", &moves, &[FULL_CELLS]), 99.5, 50.0);
+}
+
+#[test]
 fn moves_take_effect_during_a_relay_crash() {
     let events = format!("{MOVES}, {{at_s=2, action='kill_relay', site=0}}");
     assert_targets(&run_briefly("churn-crash", &events, &[]), 99.0, 300.0);

@@ -223,6 +223,13 @@ impl Testbed {
         self.assign_badge(name, &format!("badge-of-{name}"));
     }
 
+    /// Holds back the client's views until `receives_messages` is set again. A view in a datagram
+    /// waits for its base, which here is a change to the user's own record.
+    pub fn withhold_views(&mut self, client_index: usize) {
+        self.clients[client_index].receives_messages = false;
+        self.assign_badge(&format!("user-{client_index}"), "withheld");
+    }
+
     pub fn assign_badge(&mut self, name: &str, badge: &str) {
         let hashes = self.control.get_state().badges.hash_assignments(b"key", [badge].into_iter());
         let change = Change::from_iter([ChangeBadge { user: name.into() }]);

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use quayvox_node::{Clock, Waker};
 use quayvox_protocol::machine::{DatagramEndpoint, Timed};
@@ -133,6 +134,10 @@ impl Worker {
             }
         }
         round.has_backlog = true;
+    }
+
+    pub fn record_busy_time(&mut self, now: LocalTime, duration: Duration) {
+        self.forwarder.record_busy_time(now, duration);
     }
 
     pub fn has_slack(&self, now: LocalTime) -> bool {

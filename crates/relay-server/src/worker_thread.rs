@@ -131,6 +131,9 @@ impl WorkerThread {
 
             let start_time = std::mem::replace(&mut now, self.clock.now());
             self.load.add_busy_time(now - start_time);
+            self.workers
+                .iter_mut()
+                .for_each(|worker| worker.record_busy_time(now, now - start_time));
             if let Some(monitor) = &mut self.load_monitor {
                 monitor.update_mode(&self.load, wake_time, now);
             }

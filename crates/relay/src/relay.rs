@@ -52,6 +52,11 @@ impl Relay {
         self.forwarders.iter_mut().for_each(|forwarder| forwarder.report_overload(now));
     }
 
+    /// See [`Forwarder::record_busy_time`].
+    pub fn record_busy_time(&mut self, now: LocalTime, duration: std::time::Duration) {
+        self.forwarders.iter_mut().for_each(|forwarder| forwarder.record_busy_time(now, duration));
+    }
+
     pub fn is_overloaded(&self, now: LocalTime) -> bool {
         self.forwarders.iter().any(|forwarder| forwarder.is_overloaded(now))
     }

@@ -11,7 +11,7 @@ use crate::network::{INTERFACE, Namespace, Network, format_router_interface};
 /// A server's card interrupts at most this often.
 const INTERRUPT_INTERVAL_US: u32 = 500;
 /// The clients' side polls throughout, so that no server pays for waking it.
-const CLIENT_POLL_INTERVAL_US: u32 = 100;
+const CLIENT_POLL_INTERVAL_US: u32 = 200;
 /// The packets that wait for a server's 256-entry veth ring. It models the ring of a card.
 const RECEIVE_RING_SIZE: usize = 4096;
 

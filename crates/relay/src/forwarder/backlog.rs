@@ -14,6 +14,8 @@ use crate::DropReason;
 
 /// A frame that waits longer misses even the deadline between sites.
 const MAX_DELAY: Duration = Deadline::CrossSite.get_max_transit();
+/// A saturated worker drops as much with a longer queue, which only makes all frames later.
+const MAX_SATURATED_DELAY: Duration = Duration::from_millis(10);
 const MAX_BYTE_COUNT: usize = 4 << 20;
 /// The overload lasts while datagrams wait this long.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(3);
@@ -69,8 +71,9 @@ impl Backlog {
     }
 
     /// Drops the oldest datagram if it has waited too long, and returns whether it did.
-    pub fn try_drop_expired(&mut self, now: LocalTime) -> bool {
-        let expired = self.datagrams.pop_front_if(|front| now - front.arrived_at > MAX_DELAY);
+    pub fn try_drop_expired(&mut self, now: LocalTime, is_saturated: bool) -> bool {
+        let max_delay = if is_saturated { MAX_SATURATED_DELAY } else { MAX_DELAY };
+        let expired = self.datagrams.pop_front_if(|front| now - front.arrived_at > max_delay);
         expired.inspect(|expired| drop(self.bytes.drain(..expired.length))).is_some()
     }
 

@@ -137,7 +137,8 @@ impl Forwarder {
                 line_levels: self.lines.take_levels(now),
                 wakes_late: self.liveness.stalls.is_slow(now),
                 is_overloaded: self.scheduler.load.take_overloaded_duration()
-                    > (now - sampled_at) / 10,
+                    > (now - sampled_at) / 10
+                    || self.scheduler.is_saturated(),
             };
             self.observations
                 .push_back(Observation::Traffic { worker_index: self.worker_index, traffic });

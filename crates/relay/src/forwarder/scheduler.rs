@@ -11,6 +11,7 @@ use quayvox_protocol::time::LocalTime;
 
 use super::hold::FrameTiming;
 use super::load::{LoadLevel, LoadTracker};
+use super::pressure::{PressureController, Shedding};
 use super::session::{Listener, Pending};
 use super::session_timers::SessionTimers;
 use crate::DropReason;
@@ -21,6 +22,13 @@ const MAX_PENDING_RECORD_COUNT: usize = 48;
 const MAX_HELD_RECORD_COUNT: usize = 8;
 /// A session that waited this long for its turn indicates overload.
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(20);
+/// Replaces it for ordinary speech on a busy worker, which would not survive the NACKs that follow.
+const BUSY_OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(5);
+/// On a saturated worker, other classes get one turn in this many. A listener sends NACKs until a datagram
+/// tells it of the overload.
+const ORDINARY_TURN_PERIOD: u32 = 3;
+/// Long enough for the next frame of a stream.
+const SHEDDING_HOLD_TIME: Duration = Duration::from_millis(24);
 /// A large fan-out yields to small ones until it has waited this long.
 const MAX_YIELD_DELAY: Duration = Duration::from_millis(2);
 /// No further copy is queued while an earlier one has waited this long.
@@ -73,8 +81,10 @@ pub(super) struct Scheduler {
     /// For each class, session indices with the time at which they were queued.
     queues: [VecDeque<(u32, LocalTime)>; TrafficClass::ALL.len()],
     non_empty_mask: u8,
-    last_class_index: u32,
+    last_class_indices: [u32; 2],
+    urgent_turn_count: u32,
     pub load: LoadTracker,
+    pub pressure: PressureController,
     hold_timers: SessionTimers,
     keep_alive_timers: SessionTimers,
 }
@@ -91,7 +101,11 @@ impl Scheduler {
         timing: &FrameTiming,
     ) -> Result<(), DropReason> {
         let held_until = listener.hold.map(|(until, _)| until);
-        match listener.hold_planner.plan_hold(now, timing, held_until) {
+        let mut until = listener.hold_planner.plan_hold(now, timing, held_until);
+        if self.get_shedding(now, listener) == Shedding::Datagrams {
+            until = until.max(held_until.or(Some(now + SHEDDING_HOLD_TIME)));
+        }
+        match until {
             Some(until) if listener.pending.len() < MAX_HELD_RECORD_COUNT => {
                 listener.pending.push(record);
                 let class = listener.hold.map_or(class, |(_, held_class)| held_class.min(class));
@@ -179,9 +193,16 @@ impl Scheduler {
 
     /// The caller clears the class's bit in the session's `queue_mask`.
     pub fn pop_session(&mut self, now: LocalTime) -> Option<(u32, TrafficClass)> {
+        let mut is_ordinary_turn = false;
         let eligible = match self.non_empty_mask & !TrafficClass::Copy.get_mask() {
             0 => self.non_empty_mask,
-            mask if self.has_urgent_backlog(now) => mask & TrafficClass::URGENT_MASK,
+            mask if self.has_urgent_backlog(now) => {
+                self.urgent_turn_count = (self.urgent_turn_count + 1) % ORDINARY_TURN_PERIOD;
+                let others = mask & !TrafficClass::URGENT_MASK;
+                is_ordinary_turn =
+                    self.urgent_turn_count == 0 && others != 0 && self.is_saturated();
+                if is_ordinary_turn { others } else { mask & TrafficClass::URGENT_MASK }
+            }
             mask if mask & TrafficClass::SMALL_MASK != 0
                 && self.get_queue_delay(now, TrafficClass::Large) < MAX_YIELD_DELAY =>
             {
@@ -189,17 +210,24 @@ impl Scheduler {
             }
             mask => mask,
         };
-        let later = eligible & (!1 << self.last_class_index);
+        // With one position for all turns, only the first ordinary class would get any.
+        let last_class_index = &mut self.last_class_indices[usize::from(is_ordinary_turn)];
+        let later = eligible & (!1 << *last_class_index);
         let class_index = if later != 0 { later } else { eligible }.trailing_zeros();
         let class = *TrafficClass::ALL.get(class_index as usize)?;
-        self.last_class_index = class_index;
+        *last_class_index = class_index;
 
         let queue = &mut self.queues[class as usize];
         let (index, queued_at) = queue.pop_front()?;
         if queue.is_empty() {
             self.non_empty_mask &= !class.get_mask();
         }
-        if now > queued_at + OVERLOAD_QUEUE_DELAY {
+        let is_ordinary_speech = matches!(class, TrafficClass::Small | TrafficClass::Large);
+        let max_delay = match is_ordinary_speech && self.pressure.exceeds(Shedding::None) {
+            true => BUSY_OVERLOAD_QUEUE_DELAY,
+            false => OVERLOAD_QUEUE_DELAY,
+        };
+        if now > queued_at + max_delay {
             let level = match class {
                 TrafficClass::Copy => LoadLevel::Busy,
                 TrafficClass::SmallPriority | TrafficClass::LargePriority => LoadLevel::Critical,
@@ -218,13 +246,28 @@ impl Scheduler {
     #[inline]
     pub fn get_load_level(&self, now: LocalTime) -> LoadLevel {
         // Copies get only idle time, so their queue may never be served.
-        let is_busy = self.get_queue_delay(now, TrafficClass::Copy) > MAX_COPY_QUEUE_DELAY;
+        let is_busy = self.get_queue_delay(now, TrafficClass::Copy) > MAX_COPY_QUEUE_DELAY
+            || self.pressure.get_shedding(now.as_micros() as u32) >= Shedding::Copies;
         self.load.get_level(now).max(if is_busy { LoadLevel::Busy } else { LoadLevel::Normal })
     }
 
     #[inline]
     pub fn permits_repair(&self, now: LocalTime, listener: &Listener) -> bool {
         self.load.get_level(now).permits_repair(now < listener.priority_speech_until)
+            && self.get_shedding(now, listener) < Shedding::Datagrams
+    }
+
+    /// Returns whether the worker batches frames for lack of CPU time.
+    pub fn is_saturated(&self) -> bool {
+        self.pressure.exceeds(Shedding::Copies)
+    }
+
+    #[inline]
+    pub fn get_shedding(&self, now: LocalTime, listener: &Listener) -> Shedding {
+        match self.is_saturated() && now >= listener.priority_speech_until {
+            true => self.pressure.get_shedding(listener.user.0),
+            false => Shedding::None,
+        }
     }
 
     fn get_queue_delay(&self, now: LocalTime, class: TrafficClass) -> Duration {
@@ -234,7 +277,8 @@ impl Scheduler {
     }
 
     fn has_urgent_backlog(&self, now: LocalTime) -> bool {
-        self.non_empty_mask & TrafficClass::URGENT_MASK != 0 && self.is_overloaded(now)
+        self.non_empty_mask & TrafficClass::URGENT_MASK != 0
+            && (self.is_overloaded(now) || self.is_saturated())
     }
 
     pub fn is_overloaded(&self, now: LocalTime) -> bool {

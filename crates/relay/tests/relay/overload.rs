@@ -121,6 +121,30 @@ fn deferred_input_expires() {
 }
 
 #[test]
+fn saturation_batches_ordinary_frames_and_sheds_their_repair_but_spares_priority_speech() {
+    let mut cluster = start_priority_cluster();
+    for _ in 0..10 {
+        cluster.run_for_ms(50);
+        let now = cluster.now;
+        cluster.get_relay(2).record_busy_time(now, Duration::from_millis(50));
+    }
+    let stamps = [0, 2].map(|index| receive_frame(&mut cluster, index));
+    assert_eq!(drain_recipients(&mut cluster), [3]);
+    cluster.now += Duration::from_millis(20);
+    receive_frame(&mut cluster, 0);
+    cluster.now += Duration::from_millis(4);
+    let now = cluster.now;
+    cluster.get_relay(2).handle_timeout(now);
+    assert_eq!(drain_recipients(&mut cluster).iter().filter(|index| **index == 1).count(), 1);
+
+    for (listener, stamp, expects_repair) in [(1, stamps[0], false), (3, stamps[1], true)] {
+        cluster.send_nack(listener, 2, stamp.get_id());
+        let frames = &cluster.headsets[listener].frames;
+        assert_eq!(frames.iter().any(|frame| frame.delivery == Delivery::Repair), expects_repair);
+    }
+}
+
+#[test]
 fn a_large_fan_out_yields_to_crews_until_it_is_late() {
     let users = [vec![("crew", &[2][..]); 4], vec![("dispatch", &[2][..]); 30]].concat();
     let mut cluster = Cluster::start(1, 2, &users);

@@ -42,6 +42,7 @@ pub struct CpuBudget {
     /// get idle time, the newest first.
     handshakes: VecDeque<(HarnessTime, HostEvent)>,
     full_batch_count: usize,
+    round_start: Option<HarnessTime>,
 }
 
 /// One batch of input, and what may be sent after it.
@@ -49,6 +50,8 @@ pub(super) struct Round {
     pub inputs: Vec<HostEvent>,
     pub is_overloaded: bool,
     pub max_datagram_count: usize,
+    /// The voice thread's work in the previous round.
+    pub previous_busy_time: Duration,
 }
 
 impl CpuBudget {
@@ -81,7 +84,9 @@ impl CpuBudget {
 
     /// Returns `None` while the previous round runs.
     pub(super) fn start_round(&mut self, now: HarnessTime, is_shedding: bool) -> Option<Round> {
-        self.voice.busy_until = Some(now).filter(|now| *now >= self.voice.busy_until)?;
+        let round_end = self.voice.busy_until;
+        self.voice.busy_until = Some(now).filter(|now| *now >= round_end)?;
+        let previous_busy_time = round_end - self.round_start.replace(now).unwrap_or(round_end);
         let [receive_size, send_size] = [RECEIVE_BATCH_SIZE, SEND_BATCH_SIZE]
             .map(|size| (size as f64 * self.speed).ceil() as usize);
         let is_full = self.voice.inputs.len() >= receive_size;
@@ -99,7 +104,7 @@ impl CpuBudget {
             inputs.extend(self.messages.take_inputs(send_size));
         }
         let max_datagram_count = if is_full { receive_size } else { send_size };
-        Some(Round { inputs, is_overloaded, max_datagram_count })
+        Some(Round { inputs, is_overloaded, max_datagram_count, previous_busy_time })
     }
 
     pub(super) fn charge_handshakes(&mut self, count: u32) {

@@ -48,6 +48,7 @@ pub trait Program {
         false
     }
     fn report_overload(&mut self, _now: LocalTime) {}
+    fn record_busy_time(&mut self, _now: LocalTime, _duration: std::time::Duration) {}
     /// Returns whether the process exits.
     fn flush_output(
         &mut self,
@@ -149,6 +150,7 @@ impl<P: Program> Server<P> {
                 let deadline = cpu.get_next_round_time(Some(now));
                 return self.timer.set_deadline(deadline, now, self.environment.host, network);
             };
+            program.record_busy_time(shell.clock.to_local(now), round.previous_busy_time);
             if round.is_overloaded {
                 program.report_overload(shell.clock.to_local(now));
             }

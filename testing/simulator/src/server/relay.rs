@@ -39,6 +39,10 @@ impl Program for RelayProgram {
         self.0.is_overloaded(now)
     }
 
+    fn record_busy_time(&mut self, now: LocalTime, duration: std::time::Duration) {
+        self.0.record_busy_time(now, duration);
+    }
+
     fn report_overload(&mut self, now: LocalTime) {
         self.0.report_overload(now);
     }

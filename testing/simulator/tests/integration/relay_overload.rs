@@ -12,6 +12,8 @@ fn overloaded_relays_still_repair_priority_speech() {
         let [ordinary, priority] =
             [0, 1].map(|index| report.groups[index].on_time_percent.unwrap());
         assert!(ordinary < 95.0 && priority >= 99.5, "{ordinary}% and {priority}% on time");
+        let played = report.groups[0].played_percent.unwrap();
+        assert!(played >= 95.0, "{played}% of ordinary speech played");
     }
 }
 

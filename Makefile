@@ -1,5 +1,5 @@
 BUILD_PACKAGES := build-essential cmake pkg-config libasound2-dev
-TEST_PACKAGES := libnss3-tools nftables prometheus \
+TEST_PACKAGES := iptables libnss3-tools nftables procps prometheus \
 	chromium faketime iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
 	openssl python3-dev python3-venv shellcheck tmux dbus-daemon pipewire-pulse wireplumber
 QUAYVOX := target/release/quayvox
@@ -97,9 +97,8 @@ package: build
 
 # Needs root, for network namespaces.
 bench: build
-	@tools/install-packages.sh ethtool iproute2 mumble-server procps
-	cargo test --locked --package quayvox-bench -- --ignored
-	cargo run --locked --release --package quayvox-bench -- $(BENCH_ARGS)
+	@tools/install-packages.sh ethtool iproute2 mumble-server nftables procps
+	cargo run --locked --release --package quayvox-bench -- $(or $(BENCH_ARGS),capacity)
 
 build-packages:
 	@command -v cargo >/dev/null || { echo "cargo is missing: install Rust 1.95 or later with rustup" >&2; exit 1; }

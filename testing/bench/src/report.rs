@@ -125,6 +125,13 @@ impl LevelReport {
         })
     }
 
+    /// By the real engines' own counters, for both classes together.
+    fn get_played_percent(&self) -> f64 {
+        let expected_count: usize = self.deliveries.iter().map(|class| class.expected_count).sum();
+        let played_rate = self.totals.get("played") / self.totals.get("time");
+        100.0 * played_rate * self.duration.as_secs_f64() / expected_count as f64
+    }
+
     pub fn format_details(&self) -> String {
         let entries = self.totals.0.iter().filter(|(name, _)| name.contains('.')).filter_map(
             |(name, value)| {
@@ -156,24 +163,29 @@ impl LevelReport {
                 )
             });
             format!(
-                "\n{} {} | {:.2} | {:.2} | {} | {}{}",
+                "\n{} {} | {:.2} | {:.2} | {} | {} | {}{}",
                 report.kind,
                 report.level,
                 report.get_cost_us(),
                 report.get_thread_cost_us(),
                 format_ratio(ServerKind::Bare, Self::get_cost_us),
                 format_ratio(ServerKind::Mumble, Self::get_thread_cost_us),
+                if report.kind.is_relay() {
+                    format!("{:.1}", report.get_played_percent())
+                } else {
+                    "-".into()
+                },
                 String::from_iter(shares),
             )
         };
-        let header = "Server | us/pair | in threads | / bare | threads / Mumble's voice | in time/delivered % | priority";
+        let header = "Server | us/pair | in threads | / bare | threads / Mumble's voice | played % | in time/delivered % | priority";
         header.to_owned() + &String::from_iter(reports.iter().map(format_row))
     }
 }
 
 impl fmt::Display for LevelReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { kind, level, totals, pair_count, deliveries, duration } = self;
+        let Self { kind, level, totals, pair_count, deliveries, .. } = self;
         write!(
             formatter,
             "{kind} {level}: {:.0}k pairs/s, {:.2} us/pair, {:.2} cores (steal {:.2}), sent {:.2}, received {:.2}",
@@ -197,10 +209,7 @@ impl fmt::Display for LevelReport {
             }
         }
         if kind.is_relay() {
-            let checked_count: usize = deliveries.iter().map(|class| class.expected_count).sum();
-            let played_rate = totals.get("played") / totals.get("time");
-            let expected_rate = checked_count as f64 / duration.as_secs_f64();
-            write!(formatter, " | played {:.1}%", 100.0 * played_rate / expected_rate)?;
+            write!(formatter, " | played {:.1}%", self.get_played_percent())?;
         }
         let late_share = totals.get("late_events") / totals.get("events").max(1.0);
         write!(formatter, " | generator {:.1}% late", 100.0 * late_share)

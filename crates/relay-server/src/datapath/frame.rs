@@ -1,9 +1,10 @@
 //! Ethernet, IP and UDP headers.
 
+use std::io::Write;
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 
 use etherparse::{
-    Ethernet2Header, IpDscp, IpHeaders, IpNumber, IpSlice, Ipv4Header, Ipv6Header, PacketBuilder,
+    EtherType, Ethernet2Header, IpDscp, IpNumber, IpSlice, Ipv4Header, Ipv6Header, UdpHeader,
     UdpSlice,
 };
 use quayvox_node::udp::VOICE_TRAFFIC_CLASS;
@@ -31,36 +32,46 @@ impl NextHop {
         payload: &[u8],
         frame: &mut [u8],
     ) -> Option<usize> {
-        let ip_headers = match (self.source_ip, destination.ip()) {
+        // `PacketBuilder` would copy kilobytes of empty extension headers for each frame.
+        let ports = (self.source_port, destination.port());
+        let udp_length = u16::try_from(UdpHeader::LEN + payload.len()).ok()?;
+        let (ethernet, mut rest) = frame.split_first_chunk_mut::<{ Ethernet2Header::LEN }>()?;
+        let capacity = rest.len();
+        let (ether_type, udp) = match (self.source_ip, destination.ip()) {
             (IpAddr::V4(source), IpAddr::V4(destination)) => {
                 let (source, destination) = (source.octets(), destination.octets());
                 let mut header =
-                    Ipv4Header::new(0, HOP_LIMIT, IpNumber::UDP, source, destination).ok()?;
+                    Ipv4Header::new(udp_length, HOP_LIMIT, IpNumber::UDP, source, destination)
+                        .ok()?;
                 header.dscp = IpDscp::try_new(VOICE_TRAFFIC_CLASS >> 2).ok()?;
                 if payload.len() > MAX_UNFRAGMENTED_SIZE {
                     // The authentication tag at the end is as good as a random identifier.
                     header.identification = u16::from_be_bytes(*payload.last_chunk()?);
                     header.dont_fragment = false;
                 }
-                IpHeaders::Ipv4(header, Default::default())
+                header.write(&mut rest).ok()?;
+                (EtherType::IPV4, UdpHeader::with_ipv4_checksum(ports.0, ports.1, &header, payload))
             }
             (IpAddr::V6(source), IpAddr::V6(destination)) => {
                 let header = Ipv6Header {
                     traffic_class: VOICE_TRAFFIC_CLASS,
+                    payload_length: udp_length,
+                    next_header: IpNumber::UDP,
                     hop_limit: HOP_LIMIT,
                     source: source.octets(),
                     destination: destination.octets(),
                     ..Ipv6Header::default()
                 };
-                IpHeaders::Ipv6(header, Default::default())
+                header.write(&mut rest).ok()?;
+                (EtherType::IPV6, UdpHeader::with_ipv6_checksum(ports.0, ports.1, &header, payload))
             }
             _ => return None,
         };
-        PacketBuilder::ethernet2(self.source_mac, self.destination_mac)
-            .ip(ip_headers)
-            .udp(self.source_port, destination.port())
-            .write_to_slice(frame, payload)
-            .ok()
+        let (source, destination) = (self.source_mac, self.destination_mac);
+        *ethernet = Ethernet2Header { source, destination, ether_type }.to_bytes();
+        udp.ok()?.write(&mut rest).ok()?;
+        rest.write_all(payload).ok()?;
+        Some(Ethernet2Header::LEN + capacity - rest.len())
     }
 }
 

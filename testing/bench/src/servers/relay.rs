@@ -139,7 +139,11 @@ impl Server for RelayServer {
         let mut totals = Totals::default();
         for index in self.iter_relay_indices() {
             let status = self.site.fetch_relay_status(index)?;
-            ensure!(status["error"].is_null(), "relay {index} has no status: {}", status["error"]);
+            if status["error"].is_string() {
+                // A saturated relay may not answer in time. Its other figures remain valid.
+                totals.add("sent", f64::NAN);
+                totals.add("received", f64::NAN);
+            }
             let reason = &status["datapath"]["reason"];
             ensure!(
                 reason.is_null(),

@@ -13,7 +13,7 @@ use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
 use quayvox_harness::history::{TimerStats, Traffic};
-use quayvox_harness::network::WiredNetwork;
+use quayvox_harness::network::{Endpoint, EndpointKind, WiredNetwork};
 use quayvox_harness::{HarnessTime, TimerQueue};
 use quayvox_node::udp::bind_server_socket;
 
@@ -25,6 +25,8 @@ use crate::threads::{CommandThread, count_cores};
 const COMMAND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each thread draws a link's outages separately, so a cluster of the port's size gets only one.
 const LOCAL_NODES_PER_THREAD: usize = 18;
+/// A busy relay sends to each other relay of its site at each tick, or 1,300 times a second.
+const MESH_LINKS_PER_THREAD: usize = 24;
 const MIN_CORES_PER_THREAD: usize = 4;
 /// After a datagram, the thread sleeps this long instead of waking for the next one, which would cost
 /// its sender too. It adds about as much delay as a switched LAN. See `journal/load-generator.md`.
@@ -50,12 +52,13 @@ impl UdpProxy {
     pub fn start(
         environment: &Environment,
         addresses: &[SocketAddr],
-        local_node_count: usize,
+        local_node_indexes: &[usize],
     ) -> anyhow::Result<Self> {
         let sockets = addresses.iter().map(|&address| bind_server_socket(address).map(Arc::new));
         let sockets: Vec<_> = sockets.collect::<Result<_, _>>()?;
-        let thread_count = local_node_count
-            .div_ceil(LOCAL_NODES_PER_THREAD)
+        let endpoints =
+            Vec::from_iter(environment.addresses.nodes.iter().map(|node| node.endpoint));
+        let thread_count = count_threads(&endpoints, local_node_indexes)
             .min(count_cores().div_ceil(MIN_CORES_PER_THREAD));
         let busy_ns = Arc::<AtomicU64>::default();
         let start_thread = |thread_index| {
@@ -103,6 +106,19 @@ impl UdpProxy {
     pub fn finish_run(self) -> WorkerRecord {
         self.threads.into_iter().map(CommandThread::finish_run).sum()
     }
+}
+
+fn count_threads(endpoints: &[Endpoint], local_node_indexes: &[usize]) -> usize {
+    let is_relay = |endpoint: &&Endpoint| matches!(endpoint.kind, EndpointKind::Relay { .. });
+    let count_mesh_peers = |relay: &Endpoint| {
+        endpoints.iter().filter(is_relay).filter(|other| other.site == relay.site).count() - 1
+    };
+    let local_relays = local_node_indexes.iter().map(|index| &endpoints[*index]).filter(is_relay);
+    let link_count: usize = local_relays.map(count_mesh_peers).sum();
+    local_node_indexes
+        .len()
+        .div_ceil(LOCAL_NODES_PER_THREAD)
+        .max(link_count.div_ceil(MESH_LINKS_PER_THREAD))
 }
 
 struct Datagram {
@@ -229,5 +245,18 @@ impl Forwarder {
             // A full socket buffer is packet loss, as on a real network.
             let _ = self.sockets[datagram.source_index].send_to(&datagram.payload, destination);
         }
+    }
+}
+
+#[test]
+fn a_large_mesh_gets_more_threads_than_as_many_relays_at_several_sites() {
+    for (site_count, relay_count, expected_count) in [(4, 12, 1), (1, 5, 1), (1, 8, 3)] {
+        let create_endpoint = |node_index| Endpoint {
+            site: node_index % site_count,
+            kind: EndpointKind::Relay { node_index },
+        };
+        let (endpoints, indexes) =
+            (Vec::from_iter((0..relay_count).map(create_endpoint)), Vec::from_iter(0..relay_count));
+        assert_eq!(count_threads(&endpoints, &indexes), expected_count);
     }
 }

@@ -249,7 +249,8 @@ impl Worker {
                 self.ports.allocate_address()?
             });
         }
-        let proxy = UdpProxy::start(environment, &proxy_addresses, servers.len())?;
+        let node_indexes = Vec::from_iter(servers.iter().map(|server| server.node_index));
+        let proxy = UdpProxy::start(environment, &proxy_addresses, &node_indexes)?;
         self.server_count = servers.len();
         let relays = servers.iter().filter(|server| server.role == Role::Relay);
         if let Some(rate) = self.stray_datagrams_per_s {

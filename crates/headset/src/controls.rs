@@ -456,8 +456,8 @@ impl Headset {
         self.call.stop_ringing();
         self.silence_siren_if_rejected(self.listener.input_at);
         self.alarms.acknowledge_all();
-        self.presence.dropped_members.clear();
         self.supervision.acknowledge_alarms();
+        self.update_supervision(self.listener.input_at);
     }
 
     /// Sets and stores the longest time without `press_talk` or `acknowledge_alarms`, after which the

@@ -153,8 +153,12 @@ impl Headset {
                 self.link_monitor.record_probe_reply();
                 self.update_link_alarm(now);
             }
+            RelayMessage::Duty(register) => {
+                self.own_duty.handle_register(register);
+                self.update_duty();
+            }
             RelayMessage::Reachability(report) => {
-                self.presence.record_report(connection, report);
+                self.presence.record_report(connection, *report);
                 self.update_presence_alarms(now);
             }
         }

@@ -262,7 +262,7 @@ impl Headset {
     /// For the members of safety-critical channels, a locked device has left as planned.
     pub(crate) fn announce_sign_out(&mut self, now: LocalTime, cuts_burst: bool) {
         self.supervision.start_power_off(now, cuts_burst);
-        self.supervision.acknowledge_alarms();
+        self.update_duty();
         self.connections.announce_change(now);
     }
 

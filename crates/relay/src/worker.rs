@@ -176,8 +176,9 @@ pub(crate) enum Observation {
     SessionChanged(ConnectionId, SessionState),
     SessionRoamed(ConnectionId, SocketAddr),
     SessionExpired(ConnectionId),
-    /// The user's headset with this device tag has announced a power-off or a sign-out.
-    HeadsetDeparted(UserId, u8),
+    /// The user's headset with this device tag has announced a power-off or a sign-out, with
+    /// `SupervisionRecord::run`.
+    HeadsetDeparted(UserId, u8, Option<u32>),
     TappedFrames(Vec<(StoredFrame, quayvox_protocol::recording::EvidenceLevel)>),
     TrunkChanged(NodeId, TrunkState),
     TrunkRoamed(NodeId, SocketAddr),

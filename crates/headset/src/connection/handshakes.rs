@@ -311,6 +311,7 @@ impl Connections {
             needs_current_relay,
             is_discovery: attempt.is_discovery,
             accepts_view_records: true,
+            accepts_member_list: true,
             has_no_alternative: !self.has_live_session(now)
                 && self.search.has_refused_for(now, attempt.node, ALTERNATIVE_TIMEOUT),
         };

@@ -5,6 +5,7 @@ mod alert_table;
 mod link_monitor;
 mod lone_worker;
 mod not_heard;
+mod own_duty;
 mod presence;
 mod supervision;
 
@@ -14,7 +15,7 @@ use quayvox_audio::Cue;
 use quayvox_protocol::access::HeadsetMessage;
 use quayvox_protocol::datagram::{CaptureTime, Pong};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{ChannelId, UserId};
+use quayvox_routing::UserId;
 
 use crate::{Event, Headset};
 pub(crate) use alarms::Alarms;
@@ -23,19 +24,16 @@ use link_monitor::DatagramCounts;
 pub(crate) use link_monitor::LinkMonitor;
 pub(crate) use lone_worker::{LoneWorkerRecord, LoneWorkerTimer};
 pub(crate) use not_heard::NotHeardWarning;
+pub(crate) use own_duty::OwnDuty;
 pub(crate) use presence::Presence;
 use supervision::{LocalState, MemberChange};
 pub(crate) use supervision::{MemberRecord, Supervision};
 
 impl Headset {
-    /// Tells the members of safety-critical channels that this headset leaves as planned. Keep
+    /// Tells the relays, and the members of safety-critical channels, that this headset leaves as planned. Keep
     /// driving the engine until `is_power_off_complete`, which takes at most 1 s.
     pub fn start_power_off(&mut self, now: LocalTime) {
-        let mut members = self.store.get_record().supervised_members.clone();
-        members.iter_mut().for_each(|member| member.is_former = true);
-        if !members.is_empty() {
-            self.store.edit_record(|record| record.former_members = members);
-        }
+        self.own_duty.start_power_off(now);
         self.supervision.start_power_off(now, self.transmitter.has_open_burst());
         self.requests.start_power_off(now);
         self.outputs.receipts.store_records(now, &mut self.store);
@@ -44,7 +42,8 @@ impl Headset {
     }
 
     pub fn is_power_off_complete(&self, now: LocalTime) -> bool {
-        self.supervision.is_power_off_complete(now)
+        (self.own_duty.is_power_off_complete(now) || self.connections.sessions.is_empty())
+            && self.supervision.is_power_off_complete(now)
             && self.requests.is_power_off_complete(now, self.emergencies.has_unanswered_command())
     }
 
@@ -112,6 +111,10 @@ impl Headset {
             self.outputs.counters.link_alarm_count += u64::from(is_lost);
             if !is_lost {
                 self.outputs.play_cue(Cue::LinkRestored);
+                if self.supervision.is_active() {
+                    self.own_duty.start_run();
+                    self.update_duty();
+                }
                 self.connections.announce_change(now);
                 self.connections.update(now, &mut self.outputs);
             }
@@ -121,9 +124,26 @@ impl Headset {
     pub(crate) fn get_local_state(&self, now: LocalTime) -> LocalState {
         LocalState {
             talk_channel: self.transmitter.get_supervised_channel(),
+            diverted_channel: (self.transmitter.get_diversion())
+                .and_then(|_| self.find_selected_channel()),
+            run: self.own_duty.get_duty().run,
             is_talking: self.is_talking(),
             device_faults: self.device_reports.get_faults(),
             is_link_up: self.link_monitor.carries_speech(now, self.connections.get_link_timeout()),
+        }
+    }
+
+    /// States and stores this headset's duty, if that has changed.
+    pub(crate) fn update_duty(&mut self) {
+        let is_locked = self.supervision.is_powering_off() || !self.may_have_wearer;
+        self.own_duty.set_wearer(self.wearer, is_locked);
+        let duty = self.own_duty.get_duty();
+        if let Some(message) = self.device_reports.edit_details(|details| details.duty = Some(duty))
+        {
+            self.connections.broadcast_message(message, &mut self.outputs);
+        }
+        if self.store.get_record().duty_run != duty.run {
+            self.store.edit_record(|record| record.duty_run = duty.run);
         }
     }
 
@@ -133,15 +153,10 @@ impl Headset {
         let channel = self
             .get_talk_channel()
             .filter(|channel| self.is_talking() && self.presence.has_listeners(*channel));
-        let is_supervised = |channel| self.supervision.is_supervised(channel);
-        let mut dropped = self.presence.adopt_reports(view, &self.connections, is_supervised);
+        self.presence.adopt_reports(view, &self.connections);
         self.presence.iter_reports().for_each(|report| self.supervision.apply_report(now, report));
-        self.supervision.resolve_cut_bursts(self.presence.iter_received_reports());
-        dropped.retain(|member| self.supervision.is_expected(*member));
-        for (channel, user, _) in dropped {
-            self.outputs.emit_event(Event::MemberDropped { channel, user });
-            self.outputs.receipts.record_alarm(now, Cue::MemberDropped, true, Some(user));
-            self.alarms.raise_alarm(now, Cue::MemberDropped, &mut self.outputs);
+        for report in self.presence.iter_received_reports() {
+            self.supervision.apply_final_report(report);
         }
         let is_partitioned = self.presence.is_partitioned();
         self.alarms.set_active(now, Cue::MembersUnreachable, is_partitioned, &mut self.outputs);
@@ -152,17 +167,23 @@ impl Headset {
     }
 
     pub(crate) fn update_supervision(&mut self, now: LocalTime) {
-        if self.supervision.is_active() {
+        if self.supervision.is_active()
+            || self.alarms.iter_active().any(|cue| cue == Cue::MemberDropped)
+        {
             self.update_member_alarms(now);
         }
     }
 
     fn update_member_alarms(&mut self, now: LocalTime) {
-        self.supervision.resolve_emergency_cuts(now, |user| self.emergencies.carries_voice(user));
+        self.update_duty();
         let local = self.get_local_state(now);
         let (alarms, outputs) = (&mut self.alarms, &mut self.outputs);
-        let needs_ping =
-            self.supervision.update_members(now, local, |channel, user, change| match change {
+        let has_emergency_voice = |user| self.emergencies.carries_voice(user);
+        let needs_ping = self.supervision.update_members(
+            now,
+            local,
+            has_emergency_voice,
+            |channel, user, change| match change {
                 MemberChange::Contacted(device_tag) if self.config.reports_frames => {
                     outputs.emit_event(Event::MemberContacted { channel, user, device_tag })
                 }
@@ -176,15 +197,15 @@ impl Headset {
                     outputs.emit_event(Event::MemberLeft { channel, user });
                     outputs.play_cue(Cue::MemberLeft);
                 }
-            });
+            },
+        );
         if needs_ping {
             self.connections.poll_primary(now);
         }
-        self.presence.dropped_members.retain(|member| self.supervision.is_expected(*member));
-        let has_lost_members = self.iter_lost_members().next().is_some();
+        let has_lost_members = self.supervision.iter_lost_members().next().is_some();
         self.alarms.set_active(now, Cue::MemberDropped, has_lost_members, &mut self.outputs);
         if let Some(mut members) =
-            self.supervision.find_changed_members(&self.store.get_record().supervised_members)
+            self.supervision.take_changed_members(&self.store.get_record().supervised_members)
         {
             for member in &mut members {
                 member.name =
@@ -192,12 +213,5 @@ impl Headset {
             }
             self.store.edit_record(|record| record.supervised_members = members);
         }
-    }
-
-    pub(crate) fn iter_lost_members(&self) -> impl Iterator<Item = (ChannelId, UserId)> {
-        let dropped = self.presence.dropped_members.iter();
-        self.supervision
-            .iter_lost_members()
-            .chain(dropped.map(|&(channel, user, _)| (channel, user)))
     }
 }

@@ -54,9 +54,9 @@ pub(crate) struct StateRecord {
     /// The sender of the emergency that the user answered last.
     #[prost(uint32, optional, tag = 41)]
     pub last_answered_sender: Option<u32>,
-    /// `supervised_members` before a power-off, until the next start.
-    #[prost(message, repeated, tag = 42)]
-    pub former_members: Vec<MemberRecord>,
+    /// The latest `Duty::run`. Tag 42 was used by release 0.2.1.
+    #[prost(uint32, tag = 50)]
+    pub duty_run: u32,
 }
 
 impl StateRecord {

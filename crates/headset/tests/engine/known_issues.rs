@@ -67,20 +67,6 @@ fn a_reassigned_badge_locks_an_offline_device() {
 
 #[test]
 #[should_panic(expected = "known issue:")]
-fn a_power_off_outside_a_lift_whose_closes_are_all_lost_does_not_alarm_at_a_join() {
-    let mut testbed = Testbed::start(2);
-    testbed.clients[LISTENER].engine.start_power_off(testbed.now);
-    testbed.advance_millis(1000);
-    testbed.set_link_state(LISTENER, LinkState::Down);
-    testbed.advance_millis(20_000);
-    testbed
-        .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
-    testbed.advance_millis(4000);
-    assert!(testbed.get_alarms(TALKER).is_empty(), "known issue: the joiner has a false alarm");
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
 fn a_return_and_a_power_off_behind_a_partition_do_not_alarm_at_a_later_join() {
     use quayvox_routing::{HeadsetId, SiteId};
     let mut testbed = Testbed::start(2);
@@ -110,22 +96,4 @@ fn a_return_and_a_power_off_behind_a_partition_do_not_alarm_at_a_later_join() {
         .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
     testbed.advance_millis(4000);
     assert!(testbed.get_alarms(TALKER).is_empty(), "known issue: the joiner has a false alarm");
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
-fn a_headset_is_warned_of_a_lost_member_who_joined_during_its_restart() {
-    let mut testbed = Testbed::start(3);
-    testbed
-        .apply_change(["user-0", "user-2"].map(|user| Operation::move_user(user, "crew", "crane")));
-    testbed.set_link_state(LISTENER, LinkState::Down);
-    testbed.advance_millis(4000);
-    testbed.set_link_state(TALKER, LinkState::Down);
-    testbed.apply_change([Operation::move_user("user-1", "crew", "crane")]);
-    testbed.restart_client(TALKER);
-    testbed.advance_millis(5000);
-    let counts = [TALKER, 2]
-        .map(|index| testbed.clients[index].engine.get_status(testbed.now).lost_members.len());
-    assert_eq!(counts[1], 1);
-    assert!(counts[0] == 1, "known issue: the restarted headset has no member alarm");
 }

@@ -3,6 +3,7 @@
 mod calls;
 mod congestion;
 mod duplicates;
+mod duty;
 mod emergency_voice;
 mod failover;
 mod faulty_talker;
@@ -14,6 +15,7 @@ mod patches;
 mod playout;
 mod pooled_devices;
 mod races;
+mod random_lifts;
 mod relay_load;
 mod repair;
 mod safety;

@@ -9,12 +9,12 @@ use quayvox_routing::{Operation, SiteId, UserId};
 
 use crate::testbed::*;
 
-const SIGNALLER: usize = TALKER;
-const DRIVER: usize = LISTENER;
-const THIRD: usize = 2;
+pub const SIGNALLER: usize = TALKER;
+pub const DRIVER: usize = LISTENER;
+pub const THIRD: usize = 2;
 
 /// The clients from `THIRD` on stay in `crew`. `offset_ms` varies the phase of the pings.
-fn start_lift(client_count: usize, offset_ms: u64) -> Testbed {
+pub fn start_lift(client_count: usize, offset_ms: u64) -> Testbed {
     let mut testbed = Testbed::start(client_count);
     testbed.use_reference_links();
     testbed.apply_change([move_to_crane(SIGNALLER), move_to_crane(DRIVER)]);
@@ -23,12 +23,12 @@ fn start_lift(client_count: usize, offset_ms: u64) -> Testbed {
     testbed
 }
 
-fn move_to_crane(index: usize) -> Operation {
+pub fn move_to_crane(index: usize) -> Operation {
     Operation::move_user(&format!("user-{index}"), "crew", "crane")
 }
 
 /// Returns the names that the client's member alarm shows.
-fn list_lost_members(testbed: &Testbed, index: usize) -> Vec<String> {
+pub fn list_lost_members(testbed: &Testbed, index: usize) -> Vec<String> {
     let engine = &testbed.clients[index].engine;
     let status = engine.get_status(testbed.now);
     assert_eq!(status.alarms.contains(&Cue::MemberDropped), !status.lost_members.is_empty());
@@ -37,12 +37,12 @@ fn list_lost_members(testbed: &Testbed, index: usize) -> Vec<String> {
 }
 
 /// Returns how often the client sounded the member alarm, and the cue of a planned departure.
-fn count_member_cues(testbed: &Testbed, index: usize) -> [usize; 2] {
+pub fn count_member_cues(testbed: &Testbed, index: usize) -> [usize; 2] {
     [Cue::MemberDropped, Cue::MemberLeft]
         .map(|cue| testbed.clients[index].find_cue_times(cue).len())
 }
 
-fn power_off(testbed: &mut Testbed, index: usize) {
+pub fn power_off(testbed: &mut Testbed, index: usize) {
     testbed.clients[index].engine.start_power_off(testbed.now);
     testbed.clients[index].engine.release_talk(testbed.now);
     while !testbed.clients[index].engine.is_power_off_complete(testbed.now) {
@@ -403,7 +403,7 @@ fn a_member_who_returns_from_another_channel_is_warned_of_a_listener_lost_meanwh
 }
 
 /// Returns a lift of all clients, one second into the signaller's burst.
-fn start_burst(client_count: usize, offset_ms: u64) -> Testbed {
+pub fn start_burst(client_count: usize, offset_ms: u64) -> Testbed {
     let mut testbed = start_lift(client_count, offset_ms);
     if client_count > THIRD {
         testbed.apply_change((THIRD..client_count).map(move_to_crane));
@@ -999,18 +999,6 @@ fn a_member_who_is_lost_during_a_battery_swap_alarms_once_the_headset_is_back() 
 }
 
 #[test]
-fn an_exit_whose_close_reaches_one_relay_does_not_alarm_at_a_later_join() {
-    for relay_index in [0, 1] {
-        let mut testbed = Testbed::start(2);
-        testbed.close_one_session(DRIVER, relay_index);
-        testbed.advance_millis(20_000);
-        testbed.apply_change([SIGNALLER, DRIVER].map(move_to_crane));
-        testbed.advance_millis(4000);
-        assert_eq!(testbed.get_alarms(SIGNALLER), [], "relay {relay_index}");
-    }
-}
-
-#[test]
 fn a_close_before_a_reconnection_does_not_hide_a_later_loss() {
     let mut testbed = Testbed::start(2);
     let (headset, site) = (quayvox_routing::HeadsetId(1), quayvox_routing::SiteId(1));
@@ -1057,7 +1045,6 @@ fn a_new_speak_right_of_either_end_alarms_for_a_listener_lost_before() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_listener_is_warned_of_the_only_speaker_who_returns_to_the_lift_during_a_cut() {
     let mut testbed = start_lift(2, 0);
     testbed.apply_change([
@@ -1071,7 +1058,7 @@ fn a_listener_is_warned_of_the_only_speaker_who_returns_to_the_lift_during_a_cut
     testbed.clients[SIGNALLER].engine.select_channel(CRANE).unwrap();
     testbed.clients[SIGNALLER].engine.press_talk(testbed.now).unwrap();
     testbed.advance_millis(4000);
-    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"], "known issue: no member alarm");
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
 }
 
 #[test]
@@ -1123,7 +1110,6 @@ fn a_new_speaker_has_no_alarm_for_a_lost_listener_whom_the_same_change_removes()
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_power_off_that_was_missed_across_relay_restarts_does_not_alarm_a_new_speaker() {
     let mut testbed = start_lift(3, 0);
     testbed.apply_change(
@@ -1142,11 +1128,11 @@ fn a_power_off_that_was_missed_across_relay_restarts_does_not_alarm_a_new_speake
     testbed.clear_events();
     testbed.apply_change([Operation::join_channel("user-1", "crane", false)]);
     testbed.advance_millis(2000);
-    assert_eq!(count_member_cues(&testbed, DRIVER)[0], 0, "known issue: a false alarm");
+    assert_eq!(count_member_cues(&testbed, DRIVER)[0], 0);
 }
 
 /// The driver and the third client only listen.
-fn start_lift_with_two_listeners() -> Testbed {
+pub fn start_lift_with_two_listeners() -> Testbed {
     let mut testbed = start_lift(3, 0);
     testbed.apply_change(
         ["user-1", "user-2"].map(|user| Operation::join_channel(user, "crane", true)),
@@ -1184,13 +1170,12 @@ fn a_spare_headset_does_not_hide_a_listeners_lost_one_from_a_new_speaker() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_listener_is_warned_of_one_who_is_cut_off_just_before_getting_the_speak_right() {
     let mut testbed = start_lift_with_two_listeners();
     testbed.set_link_state(THIRD, LinkState::Down);
     testbed.apply_change([Operation::join_channel("user-2", "crane", false)]);
     testbed.advance_millis(5000);
-    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"], "known issue: no member alarm");
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"]);
 }
 
 #[test]

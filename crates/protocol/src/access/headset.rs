@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::{
-    ACCESS_VERSION, Alert, AlertId, DecodeMessageError, HeadsetRequest, WireRevision,
+    ACCESS_VERSION, Alert, AlertId, DecodeMessageError, Duty, HeadsetRequest, WireRevision,
     decode_envelope, encode_envelope,
 };
 use crate::signing::SignedRights;
@@ -119,6 +119,9 @@ pub struct Attach {
     /// The headset reads `Record::View`, and summaries of large channels.
     #[prost(bool, tag = "30")]
     pub accepts_view_records: bool,
+    /// The headset knows `Reachability::member_list` and `Reachability::is_withdrawn`.
+    #[prost(bool, tag = "20")]
+    pub accepts_member_list: bool,
 }
 
 /// The devices of a headset that are unplugged, stalled or muted.
@@ -153,6 +156,9 @@ pub struct DeviceDetails {
     /// The serial of the latest talk selection whose write was slow or failed, or 0.
     #[prost(uint32, tag = "10")]
     pub selection_serial: u32,
+    /// The relay files it under the session's user.
+    #[prost(message, optional, tag = "20")]
+    pub duty: Option<Duty>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]

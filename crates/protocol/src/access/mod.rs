@@ -6,6 +6,7 @@
 
 mod alert;
 mod headset;
+mod member_list;
 mod relay;
 mod request;
 mod service;
@@ -24,6 +25,7 @@ pub use headset::{
     AccessPoint, Attach, DeviceDetails, DeviceFaults, HeadsetMessage, Instance, ListenerStatistics,
     SoftwareVersion, format_bssid,
 };
+pub use member_list::{Duty, ListedHeadset, ListedMember, MemberList, Recency};
 pub use relay::{
     Attached, MemberHeadset, Reachability, RefusalReason, Refused, RelayMessage,
     choose_pooled_headset_id, get_device_tag,

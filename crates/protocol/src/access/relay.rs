@@ -6,8 +6,8 @@ use bytes::Bytes;
 use quayvox_routing::{AlertChannelUpdate, HeadsetId, User, UserId, ViewUpdate};
 
 use super::{
-    ACCESS_VERSION, Alert, DecodeMessageError, Instance, RequestReply, WireRevision,
-    decode_envelope, encode_envelope,
+    ACCESS_VERSION, Alert, DecodeMessageError, Duty, Instance, MemberList, RequestReply,
+    WireRevision, decode_envelope, encode_envelope,
 };
 use crate::datagram::StreamId;
 use crate::signing::SignedRights;
@@ -35,7 +35,7 @@ pub enum RelayMessage {
     #[prost(message, tag = "6")]
     Alert(Alert),
     #[prost(message, tag = "7")]
-    Reachability(Reachability),
+    Reachability(Box<Reachability>),
     #[prost(message, tag = "15")]
     ProbeReply(()),
     #[prost(message, tag = "40")]
@@ -54,11 +54,14 @@ pub enum RelayMessage {
     AlertChannels(AlertChannelUpdate),
     #[prost(message, tag = "23")]
     Reply(RequestReply),
+    /// The headset's register, if it is off or ahead of `DeviceDetails::duty`.
+    #[prost(message, tag = "24")]
+    Duty(Duty),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 21, 22, 23, 40")]
+    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 21, 22, 23, 24, 40")]
     message: Option<RelayMessage>,
 }
 
@@ -108,8 +111,9 @@ pub struct Refused {
     pub reason: i32,
 }
 
-/// Who can be reached on one of the headset's channels. Both relays send it: for each channel after
-/// `Attached` or a join, and then whenever a field changes. The headset believes its primary.
+/// Who can be reached on one of the headset's channels. The primary sends it for each channel, and
+/// then whenever a field changes. Without `Attach::accepts_member_list`, both relays do, with flat
+/// lists of ids in place of `member_list`.
 #[derive(Clone, PartialEq, Eq, prost::Message)]
 pub struct Reachability {
     #[prost(uint32, tag = "1")]
@@ -153,7 +157,7 @@ pub struct Reachability {
     /// The reachable headsets of `multi_headset_members` that have no `DeviceFaults`.
     #[prost(message, repeated, tag = "13")]
     pub online_headsets: Vec<MemberHeadset>,
-    /// Their other enrolled headsets. One that a relay of version 0.2.0 may serve is in neither list.
+    /// Their other enrolled headsets.
     #[prost(message, repeated, tag = "14")]
     pub offline_headsets: Vec<MemberHeadset>,
     /// Those of `offline_headsets` that are reachable, and whose earpiece works.
@@ -172,6 +176,12 @@ pub struct Reachability {
     /// could not supply it. It then knows only those later joiners who have that revision too.
     #[prost(bool, tag = "19")]
     pub is_behind: bool,
+    /// On a safety-critical channel.
+    #[prost(message, optional, tag = "20")]
+    pub member_list: Option<MemberList>,
+    /// The relay is no longer the primary, and its previous report is outdated.
+    #[prost(bool, tag = "21")]
+    pub is_withdrawn: bool,
 }
 
 /// One headset of a user, as its streams identify it.
@@ -195,16 +205,4 @@ pub fn choose_pooled_headset_id(headset: HeadsetId, holder: &User) -> HeadsetId 
     let mut tags = (0..=u8::MAX).map(|bits| headset.0 as u8 ^ bits);
     let tag = tags.find(|tag| holder.headsets.iter().all(|id| id.0 as u8 != *tag));
     HeadsetId(tag.unwrap_or_default().into())
-}
-
-impl Reachability {
-    pub fn iter_present_members(&self) -> impl Iterator<Item = u32> {
-        self.online_members.iter().chain(&self.faulty_members).copied()
-    }
-
-    pub fn is_present(&self, user: u32) -> bool {
-        [&self.online_members, &self.faulty_members]
-            .iter()
-            .any(|ids| ids.binary_search(&user).is_ok())
-    }
 }

@@ -127,11 +127,15 @@ pub struct SupervisionRecord {
     pub is_broadcast: bool,
     /// The sender's emergency has just taken the microphone from a burst on this channel.
     pub is_cut_by_emergency: bool,
+    /// The sender is in a private call, whose end returns its talk button to this channel.
+    pub is_diverted: bool,
     /// The sequence of the sender's latest frame, on any channel.
     pub last_sequence: u32,
     /// Bit `i` is set if the frame `last_sequence - i` was sent on this channel.
     pub sent_mask: u64,
     pub echoes: EchoList,
+    /// `Duty::run`; absent if the sender, or a relay on the way, runs release 0.2.1.
+    pub run: Option<u32>,
 }
 
 impl SupervisionRecord {
@@ -145,7 +149,13 @@ impl SupervisionRecord {
         let output = &mut &mut buffer[..];
         write_flags(
             output,
-            [self.has_device_fault, self.is_talking, self.is_broadcast, self.is_cut_by_emergency],
+            [
+                self.has_device_fault,
+                self.is_talking,
+                self.is_broadcast,
+                self.is_cut_by_emergency,
+                self.is_diverted,
+            ],
         );
         output.put_u8(self.role as u8);
         write_varint(output, self.route.talker.0);
@@ -160,6 +170,7 @@ impl SupervisionRecord {
         output.put_u64(self.sent_mask);
         output.put_u8(self.echoes.count);
         output.put_slice(self.echoes.as_slice().as_flattened());
+        self.run.into_iter().for_each(|run| write_varint(output, run));
         let size = usize::from(u8::MAX) - output.len();
         writer.push(&Record::Supervision(&buffer[..size]))
     }
@@ -167,7 +178,8 @@ impl SupervisionRecord {
     /// Parses the body of a `Record::Supervision`.
     pub fn parse(mut body: &[u8]) -> Result<Self, DatagramError> {
         let input = &mut body;
-        let [has_device_fault, is_talking, is_broadcast, is_cut_by_emergency] = read_flags(input)?;
+        let [has_device_fault, is_talking, is_broadcast, is_cut_by_emergency, is_diverted] =
+            read_flags(input)?;
         let role = match input.try_get_u8()? {
             0 => MemberRole::Listener,
             1 => MemberRole::OtherChannelSelected,
@@ -181,6 +193,7 @@ impl SupervisionRecord {
             is_talking,
             is_broadcast,
             is_cut_by_emergency,
+            is_diverted,
             role,
             stream: StreamId(input.try_get_u32()?),
             route: Route {
@@ -196,8 +209,10 @@ impl SupervisionRecord {
             echoes: {
                 let count = usize::from(input.try_get_u8()?);
                 let entries = input.as_chunks().0.get(..count).ok_or(DatagramError::Malformed)?;
+                input.advance(count * ECHO_SIZE);
                 EchoList::from_entries(entries.iter().copied())
             },
+            run: (!input.is_empty()).then(|| read_varint(input)).transpose()?,
         })
     }
 }

@@ -5,7 +5,7 @@ use prost::Message;
 use quayvox_routing::UserId;
 
 use super::envelope::{DecodeEnvelopeError, decode_envelope, encode_envelope};
-use crate::access::{Alert, AlertId, MemberHeadset, WireRevision};
+use crate::access::{Alert, AlertId, Duty, MemberHeadset, WireRevision};
 use crate::distribution::{CatchUpRequest, Update};
 use crate::signing::SignedRights;
 
@@ -88,15 +88,15 @@ pub struct Hello {
 }
 
 /// What an attached user can do. A user with several sessions has the greatest of their values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
 pub enum Availability {
     /// Silent for `access::PRESENCE_TIMEOUT`.
-    Unreachable,
+    Unreachable = 0,
     /// Without a working earpiece.
-    EarpieceLost,
+    EarpieceLost = 1,
     /// Without a working microphone.
-    ListenOnly,
-    Reachable,
+    ListenOnly = 2,
+    Reachable = 3,
 }
 
 impl Availability {
@@ -123,18 +123,42 @@ pub struct Presence {
     /// Also listed in `unreachable`, like `listen_only`.
     #[prost(uint32, repeated, tag = "6")]
     earpiece_lost: Vec<u32>,
-    /// The headsets that make the users in `reachable` so, in ascending order. Version 0.2.0 omits them.
+    /// The headsets that make the users in `reachable` so, in ascending order.
     #[prost(message, repeated, tag = "7")]
     pub headsets: Vec<MemberHeadset>,
     /// Like `headsets`, for those with `Availability::ListenOnly`.
     #[prost(message, repeated, tag = "8")]
     pub listen_only_headsets: Vec<MemberHeadset>,
-    /// Those of `unreachable` who have just fallen silent with no power-off. Version 0.2.0 omits them.
+    /// Those of `unreachable` who are on duty. A relay of release 0.2.1 needs them.
     #[prost(uint32, repeated, tag = "9")]
     pub lost: Vec<u32>,
-    /// In a complete presence within a site: the ms since each user's loss. Version 0.2.0 omits them.
-    #[prost(btree_map = "uint32, uint32", tag = "10")]
-    pub loss_ages_ms: std::collections::BTreeMap<u32, u32>,
+    /// The changed registers. A complete presence has all that the sender knows or, between sites,
+    /// those of its site.
+    #[prost(message, repeated, tag = "11")]
+    pub duties: Vec<DutyRecord>,
+    /// False from a relay of release 0.2.1, which passes on no `duties`.
+    #[prost(bool, tag = "12")]
+    pub has_duties: bool,
+}
+
+/// A relay's register for one headset of one user.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct DutyRecord {
+    #[prost(uint32, tag = "1")]
+    pub user: u32,
+    #[prost(uint32, tag = "2")]
+    pub device_tag: u32,
+    #[prost(message, required, tag = "3")]
+    pub duty: Duty,
+    /// The time since a relay last heard the headset, up to the end of `Recency::Recent`.
+    #[prost(uint32, tag = "4")]
+    pub silence_s: u32,
+    /// See `Recency::Replaced`.
+    #[prost(bool, tag = "5")]
+    pub is_replaced: bool,
+    /// The headset has stated `duty` at another site than the sender's.
+    #[prost(bool, tag = "6")]
+    pub is_remote: bool,
 }
 
 impl Presence {
@@ -143,7 +167,7 @@ impl Presence {
         is_complete: bool,
         users: impl IntoIterator<Item = (UserId, Option<Availability>)>,
     ) -> Self {
-        let mut presence = Self { is_complete, ..Self::default() };
+        let mut presence = Self { is_complete, has_duties: true, ..Self::default() };
         for (user, availability) in users {
             match availability {
                 Some(Availability::Reachable) => presence.reachable.push(user.0),

@@ -11,5 +11,7 @@ mod tunnel;
 pub use detour::{ENCAPSULATION_SIZE, EncapsulatedDatagram, Routing, encapsulate_datagram};
 pub use feedback::Feedback;
 pub use heartbeat::Heartbeat;
-pub use message::{AlertRecipients, Availability, Hello, Presence, TRUNK_VERSION, TrunkMessage};
+pub use message::{
+    AlertRecipients, Availability, DutyRecord, Hello, Presence, TRUNK_VERSION, TrunkMessage,
+};
 pub use tunnel::{TunnelBody, TunnelMessage, TunnelSetup};

@@ -181,6 +181,8 @@ proptest! {
             is_talking: c % 2 == 0,
             is_broadcast: d % 2 == 0,
             is_cut_by_emergency: e % 2 == 0,
+            is_diverted: f % 2 == 0,
+            run: (g % 2 == 0).then_some(h),
             last_sequence: h,
             sent_mask: values[9],
             echoes: (0..40).map(StreamId).zip(echoes.into_iter().cycle()).collect(),

@@ -4,16 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayvox_protocol::access::{MemberHeadset, Reachability, RelayMessage, get_device_tag};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::Availability;
-use quayvox_routing::{Affected, Channel, ChannelId, Snapshot, UserId, UserKind};
+use quayvox_routing::{Affected, Channel, ChannelId, Snapshot, UserId};
 use smallvec::{Array, SmallVec};
 
 use super::Coordinator;
 use super::peers::Scope;
-use super::presence::has_newer_lineage;
+use super::reachability::{ChannelReports, Recipient};
 use super::timers::Timer;
 use crate::worker::{Destinations, Instruction, SpeechClass, TRUNK_WORKER, iter_worker_indices};
 
@@ -26,17 +25,18 @@ const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(100);
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
-struct TrackedChannel {
+pub(super) struct TrackedChannel {
     destinations: Destinations,
-    /// This relay's listeners, each with the last reachability sent to it.
-    listeners: BTreeMap<ConnectionId, Option<Reachability>>,
+    /// This relay's listeners.
+    pub listeners: BTreeMap<ConnectionId, Recipient>,
     /// The sessions that have left since the last refresh, each of which gets a final report.
-    former_listeners: Vec<ConnectionId>,
+    pub former_listeners: Vec<(ConnectionId, Recipient)>,
+    pub reports: ChannelReports,
 }
 
 #[derive(Default)]
 pub(super) struct Channels {
-    tracked: BTreeMap<ChannelId, TrackedChannel>,
+    pub tracked: BTreeMap<ChannelId, TrackedChannel>,
     dirty: BTreeSet<ChannelId>,
     deferred: BTreeSet<ChannelId>,
     is_all_deferred: bool,
@@ -62,12 +62,12 @@ impl Channels {
 }
 
 #[derive(Default)]
-struct Audience {
+pub(super) struct Audience {
     destinations: Destinations,
     /// In id order.
-    reachable_members: Vec<(UserId, Availability)>,
-    partitioned_sites: BTreeSet<u32>,
-    unknown_sites: BTreeSet<u32>,
+    pub reachable_members: Vec<(UserId, Availability)>,
+    pub partitioned_sites: BTreeSet<u32>,
+    pub unknown_sites: BTreeSet<u32>,
 }
 
 impl Coordinator {
@@ -83,9 +83,9 @@ impl Coordinator {
         for id in std::mem::replace(&mut session.channels, channels.into()) {
             if !channels.contains(&id) {
                 let tracked = self.channels.tracked.entry(id).or_default();
-                tracked.listeners.remove(&connection);
+                let recipient = tracked.listeners.remove(&connection);
                 if !(id.is_call() || id.is_alert()) {
-                    tracked.former_listeners.push(connection);
+                    tracked.former_listeners.extend(recipient.map(|entry| (connection, entry)));
                 }
                 self.channels.dirty.insert(id);
             }
@@ -99,7 +99,7 @@ impl Coordinator {
                 .entry(connection)
                 .or_insert_with(|| {
                     self.channels.dirty.insert(id);
-                    None
+                    Recipient::default()
                 });
         }
         let instruction = Instruction::SetSessionChannels {
@@ -169,124 +169,14 @@ impl Coordinator {
     fn refresh_channel(&mut self, now: LocalTime, id: ChannelId) {
         let Some(snapshot) = &self.snapshot else { return };
         let channel = snapshot.channels.get(&id);
-        let Audience { mut destinations, reachable_members, partitioned_sites, unknown_sites } =
+        let audience =
             channel.map(|channel| self.locate_audience(snapshot, channel)).unwrap_or_default();
-        let is_safety_critical = channel.is_some_and(|channel| channel.safety_critical);
-        let (mut members, mut browser_members) = (Vec::new(), Vec::new());
-        let mut multi_headset_members = Vec::new();
-        if let Some(channel) = channel.filter(|_| is_safety_critical) {
-            for user in channel.listeners.iter().filter_map(|id| snapshot.users.get(id)) {
-                let headset_count = snapshot.iter_headsets(user).count();
-                if headset_count > 0 && !user.is_monitoring(channel) {
-                    members.push(user.id.0);
-                    multi_headset_members.extend((headset_count > 1).then_some(user.id.0));
-                    browser_members.extend((user.kind == UserKind::Browser).then_some(user.id.0));
-                }
-            }
-        }
-        let list_members = |states: &[Availability]| -> Vec<u32> {
-            reachable_members
-                .iter()
-                .filter(|(_, availability)| is_safety_critical && states.contains(availability))
-                .filter(|(member, _)| members.binary_search(&member.0).is_ok())
-                .map(|(member, _)| member.0)
-                .collect()
-        };
-        let online_members = list_members(&[Availability::Reachable]);
-        let faulty_members = list_members(&[Availability::EarpieceLost, Availability::ListenOnly]);
-        let hearing_faulty_members = list_members(&[Availability::ListenOnly]);
-        let lost_members = Vec::from_iter(members.iter().copied().filter(|id| {
-            reachable_members.binary_search_by_key(id, |(member, _)| member.0).is_err()
-                && self.has_lost_contact(now, UserId(*id))
-                && !browser_members.contains(id)
-        }));
-
-        let (mut online_headsets, mut offline_headsets) = (Vec::new(), Vec::new());
-        let mut hearing_faulty_headsets = Vec::new();
-        for user in multi_headset_members.iter().map(|id| &snapshot.users[&UserId(*id)]) {
-            for tag in snapshot.iter_headsets(user).map(|headset| get_device_tag(user, headset)) {
-                let headset = MemberHeadset { user: user.id.0, device_tag: tag.into() };
-                match self.find_headset_availability(user.id, tag) {
-                    Some(Availability::Reachable) => online_headsets.push(headset),
-                    Some(availability) => {
-                        offline_headsets.push(headset);
-                        hearing_faulty_headsets.extend(availability.can_hear().then_some(headset));
-                    }
-                    None => {}
-                }
-            }
-        }
-
-        let is_partitioned = !partitioned_sites.is_empty();
-        let is_starting = self.presence.start_deadline.is_some() && !unknown_sites.is_empty();
-        let revision = is_safety_critical.then(|| snapshot.revision.into());
-        let common = Reachability {
-            channel: id.0,
-            has_listeners: true,
-            online_members,
-            faulty_members,
-            members,
-            browser_members,
-            multi_headset_members,
-            hearing_faulty_members,
-            online_headsets,
-            offline_headsets,
-            hearing_faulty_headsets,
-            lost_members,
-            partitioned_sites: Vec::from_iter(partitioned_sites),
-            unknown_sites: Vec::from_iter(unknown_sites),
-            ..Reachability::default()
-        };
-
-        let alert_senders = id.get_alert_sender().map(|id| [id, snapshot.get_acting_user(id)]);
-
-        let tracked = self.channels.tracked.entry(id).or_default();
-        for connection in std::mem::take(&mut tracked.former_listeners) {
-            if self.sessions.by_connection.contains_key(&connection) {
-                let report = Reachability { revision, is_final: true, ..common.clone() };
-                self.outbox
-                    .send_message(connection, RelayMessage::Reachability(report).into_bytes());
-            }
-        }
-        for (connection, sent) in &mut tracked.listeners {
-            let session = &self.sessions.by_connection[connection];
-            destinations.worker_mask |= 1 << session.address.worker;
-            if is_starting {
-                continue;
-            }
-            let has_newer_lineage = has_newer_lineage(session, snapshot);
-            let addressees = alert_senders.filter(|senders| !senders.contains(&session.user));
-            let mut reachability = Reachability {
-                has_listeners: !has_newer_lineage
-                    && reachable_members.iter().any(|(member, availability)| {
-                        *member != session.user
-                            && availability.can_hear()
-                            && addressees.is_none_or(|addressees| addressees.contains(member))
-                    }),
-                is_behind: is_safety_critical && session.requested_rights > Some(snapshot.revision),
-                is_partitioned: is_partitioned || has_newer_lineage,
-                ..common.clone()
-            };
-            if sent.as_ref() != Some(&reachability) {
-                let previous = sent.replace(reachability.clone()).unwrap_or_default();
-                reachability.revision =
-                    revision.or(has_newer_lineage.then(|| snapshot.revision.into()));
-                reachability.names = (reachability.iter_present_members())
-                    .filter(|id| !previous.is_present(*id))
-                    .chain(
-                        reachability
-                            .lost_members
-                            .iter()
-                            .copied()
-                            .filter(|id| previous.members.binary_search(id).is_err()),
-                    )
-                    .filter_map(|id| Some((id, snapshot.users.get(&UserId(id))?.name.to_string())))
-                    .collect();
-                self.outbox.send_message(
-                    *connection,
-                    RelayMessage::Reachability(reachability).into_bytes(),
-                );
-            }
+        self.channels.tracked.entry(id).or_default();
+        self.refresh_reports(now, id, &audience);
+        let (tracked, mut destinations) =
+            (self.channels.tracked.entry(id).or_default(), audience.destinations);
+        for connection in tracked.listeners.keys() {
+            destinations.worker_mask |= 1 << self.sessions.by_connection[connection].address.worker;
         }
         let is_unused = tracked.listeners.is_empty() && destinations.mesh_peers.is_empty();
         if is_unused {

@@ -9,16 +9,20 @@ mod catch_up;
 mod channels;
 mod controls;
 mod dialer;
+mod duties;
+mod duty_table;
 mod headset_requests;
 mod health;
 mod ingress;
 mod lifecycle;
+mod member_log;
 mod outbox;
 mod pacer;
 mod peer_connections;
 mod peers;
 mod pending;
 mod presence;
+mod reachability;
 mod recovery;
 mod replica;
 mod reports;
@@ -74,6 +78,7 @@ pub struct Coordinator {
     pacer: pacer::Pacer,
     channels: channels::Channels,
     presence: presence::PresenceTable,
+    duties: duties::Duties,
     peers: peers::Peers,
     tunnels: tunnels::Tunnels,
     controls: controls::Controls,
@@ -109,6 +114,7 @@ impl Coordinator {
             pacer: Default::default(),
             channels: Default::default(),
             presence: Default::default(),
+            duties: duties::Duties::load(now, &disk.entries),
             peers: peers::Peers::new(&config),
             tunnels: tunnels::Tunnels::new(seed),
             controls: Default::default(),
@@ -150,8 +156,8 @@ impl Coordinator {
             Observation::SessionChanged(connection, state) => {
                 self.update_session_state(now, connection, state)
             }
-            Observation::HeadsetDeparted(user, device_tag) => {
-                self.record_departure(now, user, device_tag)
+            Observation::HeadsetDeparted(user, device_tag, run) => {
+                self.record_departure(now, (user, device_tag), run)
             }
             Observation::SessionRoamed(connection, address) => {
                 self.outbox.events.push_back(RelayEvent::PeerRoamed { connection, address });
@@ -197,6 +203,7 @@ impl Coordinator {
         if self.presence.expire_starting_trunks(now, &self.peers) {
             self.invalidate_presence(now);
         }
+        self.maintain_duties(now);
         self.maintain_controls(now);
         self.renew_subscriptions(now);
         self.update_readiness(now);
@@ -265,8 +272,8 @@ impl Timed for Coordinator {
                 Timer::Publish => self.publish_revisions(now),
                 Timer::CatchUp => self.request_missing_revisions(now),
                 Timer::Maintenance => self.run_maintenance(now),
-                Timer::MeshPresence => self.announce_presence(Scope::Mesh),
-                Timer::SitePresence => self.announce_presence(Scope::Remote),
+                Timer::MeshPresence => self.announce_presence(now, Scope::Mesh),
+                Timer::SitePresence => self.announce_presence(now, Scope::Remote),
                 Timer::ChannelRefresh => self.refresh_deferred_channels(now),
                 Timer::Pacing => self.serve_due_slots(now),
                 Timer::Report => self.send_session_reports(),
@@ -341,7 +348,7 @@ impl MessageEndpoint for Coordinator {
 impl Persistent for Coordinator {
     fn poll_write(&mut self) -> Option<WriteBatch> {
         if let Some(alerts) = self.alerts.poll_write() {
-            self.replica.store.set_alerts(alerts);
+            self.replica.store.set_entry(alert_table::ALERTS_KEY.to_vec(), alerts);
         }
         self.replica.poll_write()
     }

@@ -90,7 +90,7 @@ impl Coordinator {
         self.schedule_pacing();
     }
 
-    fn schedule_pacing(&mut self) {
+    pub(super) fn schedule_pacing(&mut self) {
         if let Some(slot) = self.pacer.get_next_deadline() {
             self.timers.schedule(Timer::Pacing, slot);
         }
@@ -99,6 +99,7 @@ impl Coordinator {
     /// Sends what waits for `connection`, which may have closed since its request.
     fn serve_slot(&mut self, now: LocalTime, connection: ConnectionId) {
         self.synchronize_session_at(now, connection, Pace::InSlot);
+        self.send_reachability(connection);
     }
 }
 

@@ -13,7 +13,6 @@ use quayvox_routing::{NodeId, Role, compute_rendezvous_score};
 
 use super::backoff::Backoff;
 use super::peers::{MAX_CONGESTION_OUTAGE, Peer, PeerConnection, Scope};
-use super::timed_out_sessions::SILENCE_WINDOW;
 use super::timers::Timer;
 use super::{Coordinator, Handshake};
 use crate::RelayEvent;
@@ -247,10 +246,6 @@ impl Coordinator {
         if std::mem::replace(&mut peer.state, state).is_up != state.is_up {
             tracing::debug!(%node, is_up = state.is_up, "trunk state changed");
             let previous_change = std::mem::replace(&mut peer.state_since, now);
-            if !state.is_up && now - previous_change >= SILENCE_WINDOW {
-                peer.outage_started_at = now;
-            }
-
             let silent_since = state.silent_since.filter(|_| peer.scope == Some(Scope::Mesh));
             self.presence.record_silence(now, node, silent_since);
             let has_healed = state.is_up

@@ -62,8 +62,6 @@ pub(super) struct Peer {
     pub state: TrunkState,
     /// The last change of `state.is_up`.
     pub state_since: LocalTime,
-    /// When the trunk last went down. A short return does not end an outage.
-    pub outage_started_at: LocalTime,
     pub is_needed: bool,
     /// The peer needs this relay.
     pub is_subscriber: bool,

@@ -7,14 +7,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayvox_protocol::access::{MemberHeadset, get_device_tag};
+use quayvox_protocol::access::{ListedHeadset, MemberHeadset, Recency, get_device_tag};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::{Availability, Presence, TrunkMessage};
-use quayvox_routing::{NodeId, SiteId, Snapshot, UserId};
+use quayvox_routing::{NodeId, SiteId, Snapshot, User, UserId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Coordinator;
+use super::duty_table::{HeadsetKey, Origin};
 use super::peers::{Peers, Scope};
 use super::sessions::AttachedSession;
 use super::timers::Timer;
@@ -102,8 +103,7 @@ fn collect_headsets(presence: &Presence, user: UserId) -> HearingHeadsets {
 struct Announcement {
     users: BTreeMap<UserId, (Availability, HearingHeadsets)>,
     dirty_users: BTreeSet<UserId>,
-    /// Those of `dirty_users` for `Presence::lost`.
-    lost_users: BTreeSet<UserId>,
+    dirty_duties: BTreeSet<HeadsetKey>,
 }
 
 #[derive(Default)]
@@ -132,10 +132,6 @@ impl PresenceTable {
         self.paused_peers.extend(deadline.map(|time| (node, time)));
     }
 
-    pub fn announce_loss(&mut self, user: UserId, scope: Scope) {
-        self.announcements[scope as usize].lost_users.insert(user);
-    }
-
     pub fn is_paused(&self, node: NodeId) -> bool {
         self.paused_peers.contains_key(&node)
     }
@@ -153,6 +149,12 @@ impl PresenceTable {
 
     pub fn get_attachments(&self, user: UserId) -> &[Attachment] {
         self.attachments.get(&user).map_or(&[], SmallVec::as_slice)
+    }
+
+    /// Returns those of the headsets of `user` that hear through `node`.
+    fn collect_device_tags(&self, user: UserId, node: NodeId) -> SmallVec<[u8; 4]> {
+        let attachments = self.get_attachments(user).iter().filter(|entry| entry.node == node);
+        attachments.flat_map(|entry| &entry.headsets).map(|(tag, _)| *tag).collect()
     }
 
     /// `state` is `None` if `user` is not attached to `node`.
@@ -182,9 +184,7 @@ impl Coordinator {
             .iter_connections(user)
             .map(|connection| &self.sessions.by_connection[&connection]);
         let record = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user));
-        let is_supervised = self.snapshot.as_ref().zip(record).is_some_and(|(snapshot, user)| {
-            snapshot.iter_user_channels(user).any(|channel| channel.safety_critical)
-        });
+        let is_supervised = self.is_in_lift(user);
         let (mut availability, mut headsets) = (None, HearingHeadsets::new());
         for session in sessions.filter(|session| session.user == user) {
             let state = match &self.snapshot {
@@ -204,6 +204,25 @@ impl Coordinator {
         self.record_attachment(now, user, self.config.node, state, true);
         self.presence.announcements[Scope::Mesh as usize].dirty_users.insert(user);
         self.timers.schedule(Timer::MeshPresence, now + MESH_BATCH_DELAY);
+        self.exchange_duties(now, user);
+    }
+
+    pub(super) fn is_in_lift(&self, user: UserId) -> bool {
+        let Some(snapshot) = &self.snapshot else { return false };
+        let user = snapshot.users.get(&user);
+        user.is_some_and(|user| {
+            snapshot.iter_user_channels(user).any(|channel| channel.safety_critical)
+        })
+    }
+
+    pub(super) fn announce_duty(&mut self, now: LocalTime, key: HeadsetKey, scope: Scope) {
+        self.presence.announcements[scope as usize].dirty_duties.insert(key);
+        match scope {
+            Scope::Mesh => self.timers.schedule(Timer::MeshPresence, now + MESH_BATCH_DELAY),
+            Scope::Remote => {
+                self.timers.schedule(Timer::SitePresence, now + self.get_site_batch_delay(key.0))
+            }
+        }
     }
 
     pub(super) fn apply_peer_presence(
@@ -225,21 +244,39 @@ impl Coordinator {
         }
         if peer.has_presence {
             let is_on_site = peer.scope == Some(Scope::Mesh);
+            let origin = Origin { is_on_site, is_live: !presence.is_complete };
+            self.merge_peer_duties(now, &presence.duties, origin);
             for (user, availability) in presence.iter_users() {
-                let headsets = collect_headsets(presence, user);
-                let state = availability.zip(Some(headsets));
+                let state = availability.zip(Some(collect_headsets(presence, user)));
+                if !presence.has_duties {
+                    self.assume_peer_duties(now, user, node, state.as_ref().map(|state| &state.1));
+                }
                 self.record_attachment(now, user, node, state, is_on_site);
             }
-            for user in presence.lost.iter().copied().map(UserId) {
-                if !self.is_loss_outdated(now, user, node) {
-                    self.record_contact_loss(now, user, is_on_site);
-                }
-            }
-            self.adopt_earlier_losses(now, &presence.loss_ages_ms);
             if !(had_presence || is_on_site) {
                 self.defer_all_channels(now);
             }
         }
+    }
+
+    /// `headsets` is `None` if `user` has detached from `node`, a relay that passes on no duties.
+    fn assume_peer_duties(
+        &mut self,
+        now: LocalTime,
+        user: UserId,
+        node: NodeId,
+        headsets: Option<&HearingHeadsets>,
+    ) {
+        let previous = self.presence.collect_device_tags(user, node);
+        let (device_tags, is_off) = match headsets {
+            Some(headsets) => {
+                let tags = headsets.iter().map(|(tag, _)| *tag);
+                (tags.filter(|tag| !previous.contains(tag)).collect(), false)
+            }
+            None if self.is_in_lift(user) => return,
+            None => (previous, true),
+        };
+        device_tags.into_iter().for_each(|tag| self.assume_duty(now, (user, tag), is_off, false));
     }
 
     pub(super) fn clear_peer_presence(&mut self, now: LocalTime, node: NodeId) {
@@ -268,12 +305,11 @@ impl Coordinator {
         for (device_tag, _) in state.iter().flat_map(|(_, headsets)| headsets) {
             self.sessions.timed_out.remove(&(user, *device_tag));
         }
-        let was_present = self.presence.get_attachments(user).iter().any(|attachment| {
-            attachment.node == node && attachment.availability > Availability::Unreachable
-        });
-        let availability = state.as_ref().map(|(availability, _)| *availability);
+        let previous_tags = self.presence.collect_device_tags(user, node);
         self.presence.set_attachment(user, node, state);
-        self.update_contact(now, user, was_present, availability, is_on_site);
+        for tag in previous_tags.into_iter().chain(self.presence.collect_device_tags(user, node)) {
+            self.duties.table.record_contact(now, (user, tag));
+        }
         if is_on_site {
             self.expedite_release(now);
             self.presence.announcements[Scope::Remote as usize].dirty_users.insert(user);
@@ -288,12 +324,9 @@ impl Coordinator {
 
     /// Large clusters batch for longer, except where speech or a safety warning would wait.
     fn get_site_batch_delay(&self, user: UserId) -> Duration {
-        let is_urgent = self.snapshot.as_ref().is_some_and(|snapshot| {
-            snapshot.users.get(&user).is_some_and(|user| {
-                user.site != self.peers.own_site
-                    || snapshot.iter_user_channels(user).any(|channel| channel.safety_critical)
-            })
-        });
+        let record = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user));
+        let is_urgent =
+            record.is_some_and(|user| user.site != self.peers.own_site) || self.is_in_lift(user);
         let peer_count = if is_urgent { 0 } else { self.peers.by_node.len() as u32 };
         SITE_BATCH_DELAY.max(SITE_BATCH_DELAY_PER_PEER * peer_count)
     }
@@ -320,7 +353,7 @@ impl Coordinator {
     }
 
     /// Sends the changes since the last call to the subscribers in `scope`.
-    pub(super) fn announce_presence(&mut self, scope: Scope) {
+    pub(super) fn announce_presence(&mut self, now: LocalTime, scope: Scope) {
         let mut changes = Vec::new();
         for user in std::mem::take(&mut self.presence.announcements[scope as usize].dirty_users) {
             let mut headsets = HearingHeadsets::from_iter(
@@ -340,14 +373,15 @@ impl Coordinator {
                 changes.push((user, state));
             }
         }
-        let lost_users =
-            std::mem::take(&mut self.presence.announcements[scope as usize].lost_users);
-        if !changes.is_empty() {
-            let mut presence = build_presence(false, &changes);
-            for (user, state) in changes.iter().filter(|(user, _)| lost_users.contains(user)) {
-                presence.lost.extend(
-                    matches!(state, Some((Availability::Unreachable, _))).then_some(user.0),
-                );
+        let keys = std::mem::take(&mut self.presence.announcements[scope as usize].dirty_duties);
+        if !(changes.is_empty() && keys.is_empty()) {
+            let (mut presence, table) = (build_presence(false, &changes), &self.duties.table);
+            presence.duties.extend(keys.into_iter().filter_map(|key| table.build_record(now, key)));
+            for (user, state) in &changes {
+                let is_silent = matches!(state, Some((Availability::Unreachable, _)));
+                presence
+                    .lost
+                    .extend((is_silent && table.has_headset_on_duty(*user)).then_some(user.0));
             }
             let message = TrunkMessage::Presence(presence);
             self.send_to_peers(message, |peer| peer.scope == Some(scope) && peer.is_subscriber);
@@ -360,9 +394,10 @@ impl Coordinator {
             let users = self.presence.announcements[scope as usize].users.iter();
             let users = Vec::from_iter(users.map(|(user, state)| (*user, Some(state.clone()))));
             let mut presence = build_presence(true, &users);
-            if scope == Scope::Mesh {
-                presence.loss_ages_ms = self.collect_loss_ages(now);
-            }
+            let records = self.duties.table.iter_records(now);
+            presence
+                .duties
+                .extend(records.filter(|record| scope == Scope::Mesh || !record.is_remote));
             self.send_to_peer(node, TrunkMessage::Presence(presence));
         }
     }
@@ -373,26 +408,41 @@ impl Coordinator {
         self.iter_attachments(user, Some(scope)).map(|(_, availability)| availability).max()
     }
 
-    pub(super) fn is_reachable_anywhere(&self, user: UserId) -> bool {
-        self.iter_attachments(user, None).any(|(_, state)| state > Availability::Unreachable)
+    /// Presence names only the headsets that hear, so any other of a user who has a failed earpiece
+    /// counts as that one.
+    pub(super) fn get_headset_availability(&self, (user, device_tag): HeadsetKey) -> Availability {
+        let states = self.iter_attachments(user, None).filter_map(|(attachment, availability)| {
+            let own = attachment.headsets.iter().filter(|(tag, _)| *tag == device_tag);
+            let named = own.map(|(_, availability)| *availability).max();
+            if availability.can_hear() { named } else { Some(availability) }
+        });
+        states.max().unwrap_or_default()
     }
 
-    /// Returns the availability of a headset of `user`, which is `Unreachable` unless it can hear;
-    /// `None` if only a relay that names no headsets may serve it.
-    pub(super) fn find_headset_availability(
+    /// Appends the state of each enrolled headset of `user` to `headsets`.
+    pub(super) fn list_headsets(
         &self,
-        user: UserId,
-        device_tag: u8,
-    ) -> Option<Availability> {
-        let (mut best, mut is_known) = (None, true);
-        for (attachment, _) in
-            self.iter_attachments(user, None).filter(|(_, state)| state.can_hear())
-        {
-            let own = attachment.headsets.iter().filter(|(tag, _)| *tag == device_tag);
-            best = best.max(own.map(|(_, availability)| *availability).max());
-            is_known &= !attachment.headsets.is_empty();
-        }
-        best.or(is_known.then_some(Availability::Unreachable))
+        now: LocalTime,
+        snapshot: &Snapshot,
+        user: &User,
+        headsets: &mut Vec<ListedHeadset>,
+    ) {
+        headsets.extend(snapshot.iter_headsets(user).map(|headset| {
+            let key = (user.id, get_device_tag(user, headset));
+            let (duty, availability) =
+                (self.duties.table.get_duty(key), self.get_headset_availability(key));
+            let recency = match availability.can_hear() {
+                true => Recency::Recent,
+                false => self.duties.table.get_recency(now, key),
+            };
+            let device_tag = Some(key.1.into());
+            ListedHeadset {
+                device_tag,
+                availability: availability.into(),
+                duty,
+                recency: recency.into(),
+            }
+        }));
     }
 
     /// Yields the attachments of `user` that are announced in `scope`, or all if that is `None`.

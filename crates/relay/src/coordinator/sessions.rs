@@ -10,11 +10,10 @@ use quayvox_protocol::access::{
 use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_protocol::trunk::Availability;
 use quayvox_routing::{HeadsetId, Revision, SiteId, Snapshot, UserId};
 use slab::Slab;
 
-use super::peers::Scope;
+use super::duties::SessionDuty;
 use super::session_views::SessionViews;
 use super::timed_out_sessions::TimedOutSessions;
 use super::{Coordinator, Handshake};
@@ -45,8 +44,11 @@ pub(super) struct AttachedSession {
     pub replaces_live_session: bool,
     /// See `Attach::is_discovery`.
     pub is_discovery: bool,
-    /// When the headset last announced a power-off or a sign-out on a safety-critical channel.
-    pub departed_at: Option<LocalTime>,
+    /// See `Attach::accepts_member_list`.
+    pub accepts_member_list: bool,
+    /// The reports with `Reachability::is_final` that wait for the headset's slot.
+    pub final_reports: Vec<bytes::Bytes>,
+    pub duty: SessionDuty,
     pub channels: ChannelList,
     pub views: SessionViews,
     pub sent_topology: Revision,
@@ -76,12 +78,6 @@ pub(super) struct Sessions {
     /// Each forwarder's allocated session indices.
     indices: Vec<Slab<()>>,
     pub timed_out: TimedOutSessions,
-    /// When each user fell silent at any relay with no power-off, unless the user has returned since.
-    pub contact_loss_times: BTreeMap<UserId, LocalTime>,
-    /// When each user last closed a reachable session at any relay, unless the user has attached since.
-    pub close_times: BTreeMap<UserId, LocalTime>,
-    /// When each user last fell silent at this relay with no power-off.
-    pub silence_times: BTreeMap<UserId, LocalTime>,
     /// See `Attached::selection_serial`.
     selection_serials: BTreeMap<(UserId, HeadsetId), u32>,
 }
@@ -93,9 +89,6 @@ impl Sessions {
             by_user: BTreeSet::new(),
             indices: vec![Slab::new(); worker_count],
             timed_out: TimedOutSessions::new(),
-            contact_loss_times: BTreeMap::new(),
-            close_times: BTreeMap::new(),
-            silence_times: BTreeMap::new(),
             selection_serials: BTreeMap::new(),
         }
     }
@@ -119,7 +112,6 @@ impl Sessions {
         outbox: &mut super::outbox::Outbox,
     ) {
         let Some(session) = self.by_connection.get_mut(&connection) else { return };
-        session.departed_at = None;
         self.by_user.remove(&(std::mem::replace(&mut session.user, user), connection));
         self.by_user.extend([(session.subject, connection), (user, connection)]);
         let SessionAddress { worker, index } = session.address;
@@ -246,7 +238,9 @@ impl Coordinator {
             state: SessionState { is_reachable: true, applied, ..SessionState::default() },
             replaces_live_session,
             is_discovery: attach.is_discovery,
-            departed_at: None,
+            accepts_member_list: attach.accepts_member_list,
+            final_reports: Vec::new(),
+            duty: SessionDuty::default(),
             channels: ChannelList::new(),
             views: SessionViews::new(&attach),
             sent_alert_channels: Default::default(),
@@ -351,6 +345,7 @@ impl Coordinator {
     }
 
     pub(super) fn remove_session(&mut self, now: LocalTime, connection: ConnectionId) {
+        self.record_session_end(now, connection);
         self.set_session_channels(connection, &[]);
         let Some(session) = self.sessions.by_connection.remove(&connection) else { return };
         let SessionAddress { worker, index } = session.address;
@@ -464,16 +459,11 @@ impl Coordinator {
         if let Some(applied) = state.applied {
             session.views.record_confirmation(now, applied);
         }
-        let was_present =
-            self.compute_presence(user, Scope::Mesh) > Some(Availability::Unreachable);
         if ends_discovery
             || state.is_reachable != previous.is_reachable
             || state.has_received_datagram != previous.has_received_datagram
         {
             self.update_local_presence(now, user);
-        }
-        if was_present && previous.is_reachable && !state.is_reachable {
-            self.record_session_silence(now, connection);
         }
         if state != previous {
             self.report_session(now, subject, headset);

@@ -1,5 +1,6 @@
 //! The relay's disk: one snapshot, the deltas around it, and the digests of rejected requests.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,8 +13,6 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ApplyDeltaError, DecodeError, Delta, HashedSnapshot, Revision, Snapshot};
 
 use crate::stored_topology::SNAPSHOT_KEY;
-
-use super::alert_table::ALERTS_KEY;
 
 use super::replica::Routes;
 
@@ -67,9 +66,9 @@ pub(super) struct Store {
     has_unwritten_rejections: bool,
     removed_at: Option<Revision>,
     has_unwritten_removal: bool,
-    /// The encoded emergency alerts.
-    unwritten_alerts: Option<Vec<u8>>,
-    writing_alerts: Option<Vec<u8>>,
+    /// The encoded emergency alerts and duties, by key.
+    unwritten_entries: BTreeMap<Vec<u8>, Vec<u8>>,
+    writing_entries: BTreeMap<Vec<u8>, Vec<u8>>,
     needs_snapshot: bool,
     needs_write: bool,
     snapshot_size: usize,
@@ -182,8 +181,8 @@ impl Store {
         }
     }
 
-    pub fn set_alerts(&mut self, alerts: Vec<u8>) {
-        self.unwritten_alerts = Some(alerts);
+    pub fn set_entry(&mut self, key: Vec<u8>, value: Vec<u8>) {
+        self.unwritten_entries.insert(key, value);
         self.request_write();
     }
 
@@ -254,8 +253,9 @@ impl Store {
                 self.removed_at.map(|revision| WireRevision::from(revision).encode_to_vec());
             operations.push(create_put(REMOVAL_KEY, encoded.unwrap_or_default()));
         }
-        self.writing_alerts = self.unwritten_alerts.take();
-        operations.extend(self.writing_alerts.clone().map(|alerts| create_put(ALERTS_KEY, alerts)));
+        self.writing_entries = std::mem::take(&mut self.unwritten_entries);
+        operations
+            .extend(self.writing_entries.iter().map(|(key, value)| create_put(key, value.clone())));
         Some(operations)
     }
 
@@ -268,7 +268,9 @@ impl Store {
         if let Err(error) = result {
             tracing::error!(%error, "routes continue to apply in memory; retrying in {RETRY_DELAY:?}");
             self.retry_at = Some(now + RETRY_DELAY);
-            self.unwritten_alerts = self.unwritten_alerts.take().or(self.writing_alerts.take());
+            for (key, value) in std::mem::take(&mut self.writing_entries) {
+                self.unwritten_entries.entry(key).or_insert(value);
+            }
             (self.has_unwritten_rejections, self.has_unwritten_removal) = (true, true);
             self.request_snapshot_write();
         }

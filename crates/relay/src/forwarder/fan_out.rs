@@ -175,7 +175,7 @@ impl Forwarder {
             self.supervision.insert_record(now, record, origin.paths, &self.snapshot)?;
         if is_recent_departure && is_from_network {
             let (user, device_tag) = (record.route.talker, record.stream.get_device_tag());
-            self.observations.push_back(Observation::HeadsetDeparted(user, device_tag));
+            self.observations.push_back(Observation::HeadsetDeparted(user, device_tag, record.run));
         }
         let Some(channel) = self.table.channels.get(&record.route.channel) else { return Ok(()) };
         // Above `MAX_SUPERVISED_HEADSETS`, no headset asks for records.

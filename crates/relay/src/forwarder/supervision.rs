@@ -33,12 +33,11 @@ struct Entry {
     was_enrolled: bool,
     /// Where the record has been passed on.
     paths: Paths,
-    is_from_monitor: bool,
 }
 
 impl Entry {
     fn is_broadcast(&self, now: LocalTime) -> bool {
-        self.record.is_broadcast && now - self.received_at < ECHO_TIMEOUT && !self.is_from_monitor
+        self.record.is_broadcast && now - self.received_at < ECHO_TIMEOUT
     }
 }
 
@@ -86,9 +85,8 @@ fn is_routed(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
     })
 }
 
-/// Returns whether the sender is a browser that only listens. Its records go to other relays, because
-/// version 0.2.0 lists it as a member, but to no session.
-fn is_from_monitor(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
+/// Returns whether the sender is a browser that only listens. Its records are answered, but go nowhere.
+pub(super) fn is_from_monitor(snapshot: &Snapshot, record: &SupervisionRecord) -> bool {
     let user = snapshot.users.get(&record.route.talker);
     let channel = snapshot.channels.get(&record.route.channel);
     user.zip(channel).is_some_and(|(user, channel)| user.is_monitoring(channel))
@@ -104,7 +102,7 @@ impl SupervisionTable {
         paths: Paths,
         snapshot: &Snapshot,
     ) -> Result<bool, DropReason> {
-        if !is_routed(snapshot, record) {
+        if !is_routed(snapshot, record) || is_from_monitor(snapshot, record) {
             return Err(DropReason::NotRouted);
         }
         let entries = self.channels.entry(record.route.channel).or_default();
@@ -118,15 +116,7 @@ impl SupervisionTable {
                 (stored.record.stream, stored.record.role) == (record.stream, record.role)
             })
             .map_or(now, |stored| stored.role_since);
-        let is_from_monitor = is_from_monitor(snapshot, record);
-        let entry = Entry {
-            record: *record,
-            received_at: now,
-            role_since,
-            was_enrolled,
-            paths,
-            is_from_monitor,
-        };
+        let entry = Entry { record: *record, received_at: now, role_since, was_enrolled, paths };
         if let Some(stored) = stored {
             let advance = record.timestamp_millis.wrapping_sub(stored.record.timestamp_millis);
             let is_new = advance as i32 > 0 || advance == 0 && !stored.paths.contains(paths);
@@ -141,9 +131,7 @@ impl SupervisionTable {
         {
             *oldest = entry;
         }
-        Ok(record.role == MemberRole::Departed
-            && !is_from_monitor
-            && now - role_since < DEPARTURE_BROADCAST_DURATION)
+        Ok(record.role == MemberRole::Departed && now - role_since < DEPARTURE_BROADCAST_DURATION)
     }
 
     /// Queues, for the session that sent `request`, the other headsets' recent records, and the
@@ -172,7 +160,6 @@ impl SupervisionTable {
             }
             if (wait < ECHO_TIMEOUT || is_expected && reply.role == MemberRole::Departed)
                 && get_headset_key(&reply) != get_headset_key(request)
-                && !entry.is_from_monitor
                 && replies.len() < MAX_REPLY_COUNT
             {
                 // A monitor confirms only the path from the member, so the relay supplies its echo.

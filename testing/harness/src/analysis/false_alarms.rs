@@ -1,5 +1,6 @@
 //! Finds the link, device and member alarms for which the history shows no cause.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayvox_routing::{ChannelId, UserId};
@@ -81,13 +82,13 @@ fn is_partitioned(index: &HistoryIndex, ends: &[&IndexedHeadset], time: HarnessT
     })
 }
 
-/// The failure of one of two links is no cause. Nor is that of one relay, unless it leaves the site with none or with one more failed.
+/// The failure of one of two links is no cause. Nor is that of relays, unless it leaves the site with none.
 fn is_disconnected(index: &HistoryIndex, headset: &IndexedHeadset, time: HarnessTime) -> bool {
     let is_recent = |outage: Interval| outage.extend_end(DETECTION_TIME).contains(time);
     let is_cause = |roam: &Interval| {
         roam.contains(time) || roam.end - roam.start >= MIN_ROAM_DURATION && is_recent(*roam)
     };
-    let mut failed_relay_count = 0;
+    let mut failed_relays = BTreeSet::new();
     let mut is_wifi_down = headset.record.roams.iter().any(is_cause);
     let mut is_cellular_down = !headset.record.has_cellular;
     for fault in iter_recent_faults(index, time) {
@@ -101,15 +102,15 @@ fn is_disconnected(index: &HistoryIndex, headset: &IndexedHeadset, time: Harness
             FaultTarget::Site { site } if site == headset.spec.site => return true,
             FaultTarget::Node { node_index } => {
                 let node = &index.history.population.nodes[node_index];
-                failed_relay_count +=
-                    usize::from((node.role, node.site) == (NodeRole::Relay, headset.spec.site));
+                let is_own_relay = (node.role, node.site) == (NodeRole::Relay, headset.spec.site);
+                failed_relays.extend(is_own_relay.then_some(node_index));
             }
             _ => {}
         }
     }
     let outages = headset.record.power_offs.iter().copied();
     let failures = headset.record.device_failures.iter().map(|failure| failure.interval);
-    failed_relay_count >= index.history.scenario.cluster.relays_per_site.min(2)
+    failed_relays.len() >= index.history.scenario.cluster.relays_per_site
         || outages.chain(failures).any(is_recent)
         || is_wifi_down && is_cellular_down
 }

@@ -48,3 +48,29 @@ fn a_shift_change_causes_no_false_alarm() {
     // Some of the moves cut a burst.
     assert!(count_alarms(0..4, create_scenario) > 0);
 }
+
+#[test]
+fn battery_swaps_on_a_large_channel_keep_shared_access_points_on_time() {
+    // With 0, each member has the speak right, and so gets each change of the member list.
+    for speaker_count in [4, 0] {
+        let overrides = [
+            "warm_up_s=5",
+            "duration_s=8",
+            "population.online_users=60",
+            "channel_groups.team.channel_count=14",
+            "channel_groups.team.member_count=60",
+            "channel_groups.team.active_talkers=9.5",
+            "channel_groups.warning.member_count=60",
+            &format!("channel_groups.warning.talkers_per_channel={speaker_count}"),
+            "events=[{at_s=1, action='restart_headsets', count=8, over_s=4, for_s=2}]",
+        ];
+        let text = include_str!("../../../../scenarios/limits/critical-120.toml");
+        let scenario = Scenario::parse(text, &overrides.map(String::from)).unwrap();
+        let history = simulate_scenario(&scenario).unwrap();
+        let report = analyze(&history);
+        assert!(report.is_success(), "{}", report.format_summary());
+        assert!(report.on_time_percent.all.unwrap() >= 99.9, "{}", report.format_summary());
+        assert_eq!(report.false_alarm_examples, [""; 0]);
+        assert!(history.headsets.iter().any(|headset| !headset.alarms.is_empty()));
+    }
+}

@@ -64,12 +64,6 @@ impl FrameWindow {
         self.played.insert_mask(sequence, 1);
     }
 
-    /// Returns whether a frame that was sent after `record` has been played.
-    pub fn has_played_after(&self, record: &SupervisionRecord) -> bool {
-        self.played.mask != 0
-            && (record.sent_mask == 0 || self.played.has_sequence_after(record.last_sequence))
-    }
-
     /// The frames up to the next record will not count as missed.
     pub fn skip_unreported_frames(&mut self) {
         self.reported_sequence = None;
@@ -105,4 +99,9 @@ impl FrameWindow {
     pub fn is_missing_speech(&self) -> bool {
         self.withdrawn_until.is_some()
     }
+}
+
+/// Returns whether `record` was sent before its sender's frame `sequence`.
+pub(super) fn precedes_frame(record: &SupervisionRecord, sequence: u32) -> bool {
+    record.sent_mask == 0 || get_sequence_distance(sequence, record.last_sequence) > 0
 }

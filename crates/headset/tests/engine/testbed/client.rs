@@ -61,6 +61,8 @@ pub struct Client {
     /// Loses each reply to a request, as the end of a connection can.
     pub drops_replies: bool,
     pub drops_requests: bool,
+    /// Like release 0.2.1, it states no duty and accepts no member list.
+    pub is_released: bool,
     /// A larger datagram is lost, in either direction.
     pub max_datagram_size: usize,
     /// Set it before the client connects.
@@ -97,6 +99,7 @@ impl Client {
             receives_messages: true,
             drops_replies: false,
             drops_requests: false,
+            is_released: false,
             max_datagram_size: usize::MAX,
             mutator: None,
             wifi: WifiLink::new(seed, 0),

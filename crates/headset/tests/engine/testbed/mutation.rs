@@ -18,6 +18,8 @@ pub struct RecordMutator {
     /// Added to the sequence of each frame.
     pub sequence_offset: u32,
     pub supervision_record_count: usize,
+    /// Like release 0.2.1, it sends no `SupervisionRecord::run`.
+    pub omits_run: bool,
     random: SmallRng,
     /// By key.
     links: BTreeMap<[u8; 16], Link>,
@@ -30,6 +32,7 @@ impl RecordMutator {
             field_probability: 0.0,
             sequence_offset: 0,
             supervision_record_count: 0,
+            omits_run: false,
             random: SmallRng::seed_from_u64(seed),
             links: BTreeMap::new(),
         }
@@ -91,6 +94,7 @@ impl RecordMutator {
     fn mutate_supervision_record(&mut self, mut record: SupervisionRecord) -> SupervisionRecord {
         use MemberRole::*;
         self.supervision_record_count += 1;
+        record.run.take_if(|_| self.omits_run);
         self.mutate_integers([&mut record.stream.0, &mut record.timestamp_millis]);
         self.mutate_integers([&mut record.last_sequence, &mut record.age.micros]);
         let random = &mut self.random;

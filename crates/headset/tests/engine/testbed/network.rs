@@ -164,7 +164,19 @@ impl Testbed {
         Some(mutator.mutate_datagram(keys.send, datagram))
     }
 
-    fn execute_command(&mut self, source: Host, command: TransportCommand) {
+    fn execute_command(&mut self, source: Host, mut command: TransportCommand) {
+        if let (Host::Client(index), TransportCommand::Send { message, .. }) =
+            (source, &mut command)
+            && self.clients[index].is_released
+            && let Ok(mut decoded) = HeadsetMessage::decode(message)
+        {
+            match &mut decoded {
+                HeadsetMessage::Attach(attach) => attach.accepts_member_list = false,
+                HeadsetMessage::DeviceDetails(details) => details.duty = None,
+                _ => {}
+            }
+            *message = decoded.into_bytes();
+        }
         if let (Host::Client(index), TransportCommand::Send { message, .. }) = (source, &command) {
             match HeadsetMessage::decode(message) {
                 Ok(HeadsetMessage::Statistics(_)) => {

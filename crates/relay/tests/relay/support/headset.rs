@@ -114,7 +114,7 @@ impl MockHeadset {
             RelayMessage::Refused(refused) => self.refusals.push(refused.reason()),
             RelayMessage::Alert(alert) => self.alerts.push(alert),
             RelayMessage::Reachability(reachability) if relay == self.relays[0] => {
-                self.reachability = reachability
+                self.reachability = *reachability
             }
             RelayMessage::Drain(()) => self.drain_count += 1,
             _ => {}

@@ -31,7 +31,6 @@ struct Client {
     session: Option<Link>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "a test queues few packets")]
 enum Packet {
     Uplink(Vec<u8>),
     Downlink(Vec<u8>),

@@ -1,0 +1,116 @@
+//! The little that the member alarm must remember: since when a headset is expected, and what the
+//! wearer has acknowledged.
+
+use quayvox_protocol::datagram::MemberRole;
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::UserId;
+
+use super::member::{Member, Selection};
+use super::rule::{Assessment, Cause, Evidence, Observer, Role};
+
+/// It covers one run of the member's headset, until the path works again.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Acknowledgement {
+    pub run: u32,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct MemberAlarm {
+    expected_since: Option<LocalTime>,
+    /// The latest result of the rule.
+    pub assessment: Option<Assessment>,
+    /// `Member::selection` at that time.
+    selection: Option<Selection>,
+    pub acknowledgement: Option<Acknowledgement>,
+    pub is_sounding: bool,
+    pub is_contact_reported: bool,
+}
+
+/// A member's planned end: of its duty, or only as a speaker.
+pub(super) struct PlannedEnd {
+    pub was_speaker: bool,
+    pub was_lost: bool,
+}
+
+impl MemberAlarm {
+    /// Applies the rule. Returns the planned end that the result shows, if any.
+    pub fn assess_member(
+        &mut self,
+        observer: &Observer,
+        user: UserId,
+        member: &Member,
+    ) -> Option<PlannedEnd> {
+        if self.acknowledgement.take_if(|covered| covered.run < member.duty.run).is_some() {
+            self.expected_since = None;
+        }
+        let expected_since = self.expected_since.unwrap_or(observer.now);
+        // Only the wearer ends an alarm that sounds for a replaced headset.
+        let is_retired =
+            member.is_replaced() && !self.is_sounding && !member.contact.is_online(observer.now);
+        let assessment =
+            observer.assess_member(user, member, expected_since).filter(|_| !is_retired);
+        self.expected_since = assessment.map(|_| expected_since);
+        let previous = std::mem::replace(&mut self.assessment, assessment);
+        let previous_selection = std::mem::replace(&mut self.selection, member.selection);
+        let was_acknowledged = self.acknowledgement.is_some();
+        match (assessment.map(|assessment| assessment.evidence), &mut self.acknowledgement) {
+            (Some(Evidence::Fresh(_)), _) => self.acknowledgement = None,
+            (Some(Evidence::Failed(cause)), Some(covered)) if cause < covered.cause => {
+                covered.cause = cause
+            }
+            _ => {}
+        }
+        let was_speaker =
+            previous.filter(|_| !was_acknowledged && !is_retired)?.role == Role::Speaker;
+        // A user may choose another channel, but a restart must not do so unnoticed.
+        let has_stopped_speaking = !observer.may_speak(user)
+            || previous_selection.zip(member.selection).is_some_and(|(old, new)| {
+                old.role == MemberRole::Speaker
+                    && (new.role == MemberRole::Listener || new.run != old.run)
+            });
+        let has_ended = match assessment {
+            // A browser is supervised only on its talk channel.
+            None if member.is_browser && !member.is_off() => has_stopped_speaking,
+            None => true,
+            Some(current) => {
+                was_speaker
+                    && matches!(current.role, Role::Listener | Role::Elsewhere)
+                    && has_stopped_speaking
+            }
+        };
+        has_ended.then_some(PlannedEnd { was_speaker, was_lost: self.is_sounding })
+    }
+
+    /// `start` is `Observer::get_supervision_start`. Returns when the evidence runs out, unless the
+    /// pair is not supervised, or the alarm sounds or is acknowledged.
+    pub fn update_sound(&mut self, now: LocalTime, start: Option<LocalTime>) -> Option<LocalTime> {
+        let (Some(assessment), Some(start)) = (self.assessment, start) else {
+            self.is_sounding = false;
+            return None;
+        };
+        let deadline = match assessment.evidence {
+            Evidence::Fresh(deadline) => {
+                self.is_sounding = false;
+                deadline?
+            }
+            Evidence::Awaited(deadline) => deadline,
+            Evidence::Failed(cause) => {
+                let is_covered = self.acknowledgement.is_some_and(|covered| covered.cause >= cause);
+                self.is_sounding = !is_covered && (self.is_sounding || now >= start);
+                (!is_covered).then_some(now)?
+            }
+        };
+        (!self.is_sounding).then_some(deadline)
+    }
+
+    pub fn acknowledge(&mut self, member: &Member) {
+        if std::mem::take(&mut self.is_sounding) {
+            let cause = match self.assessment.map(|assessment| assessment.evidence) {
+                Some(Evidence::Failed(cause)) => cause,
+                _ => Cause::Path,
+            };
+            self.acknowledgement = Some(Acknowledgement { run: member.duty.run, cause });
+        }
+    }
+}

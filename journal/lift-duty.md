@@ -1,0 +1,48 @@
+# Who is expected on a lift
+
+## Problem
+
+The [echo protocol](supervision.md) proved a path, but nothing owned the list of paths to prove. The alarm regressed after each of its last three fixes.
+
+- One cue had four state machines: a member's alarm, a departure, a cut burst, and the dropped members above 32 headsets. Event handlers edited them, so the
+  result depended on whether a view, a report or a record arrived first. Five inputs wrote a member's role.
+- Each relay guessed "lost or powered off?" from three maps of timestamps and 3 s windows, in memory. A relay's restart or a line's outage changed the answer.
+- A headset took a relay's lost members only at its own join. So a sign-in, or a restart during another's join, missed them.
+- Random handovers and faults on real processes found 13 missing alarms in 159 episodes. The README had seven rows for this one cue.
+- Both relays sent every listener the whole list at each change. Two battery swaps a second on a channel of 120 left 72% of all speech on time.
+
+## Design
+
+**One register.** `Duty { run, is_off }` is ordered, and only its headset changes it. Relays and members keep the maximum, so no path or order of delivery matters.
+A relay adds the time of the last contact, which serves one purpose: a member who never met the headset stops expecting it after 5 minutes.
+
+**One rule** (`supervision/rule.rs`) reads the view, the list and the newest record, each in its own field. Roles are computed: whoever has the speak right is a speaker,
+unless a record of the same run, under the same right, says otherwise. That sentence replaced the five writers. The alarm remembers only when a headset became
+expected, and an acknowledgement of (run, cause). **A second rule** (`bursts.rs`) covers a burst with no last frame.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What orders two statements? | Ages, as alerts have: a message that waits out an outage looks newer than it is. A serial that relays assign: two relays with a live and a dying session outbid each other for 1.2 s | The headset's stored counter. A relay that is ahead says so, and the headset continues from there, as a SWIM member refutes a suspicion |
+| Does a record carry the run? | Without it, "off" from a relay and a record of an unknown stream can be ordered only by arrival | Yes, one byte |
+| Who holds a loss for more than 5 minutes? | Relays: every worker who ends a shift with a flat battery would alarm the next lift | Each member that met the headset. So relays keep "off" for good, or such a member would never learn of it |
+| When does a second headset replace a lost one? | Never: a false alarm at the next handover, for each worker who swaps a dead unit. At once: a spare that starts on the rack hides a loss. The old rule depended on the observer's right at that instant | When it started after the loss, and has run for 15 s. An alarm that sounds stays |
+| A member who is lost on another channel? | The others cannot tell whether it selects the lift again. Always alarming sounds for each supervisor who may speak on many lifts | It alarms listen-only members if it is in a call, or the lift has no other speaker |
+| Does an acknowledgement survive a restart? | It must, now that a restarted headset learns of every loss. But the member may return and fail again meanwhile | It is stored with the run, and a member starts a new run when it regains its link |
+
+## Presence
+
+A relay keeps each member with the serial of its last change, and each session with the serial that it was sent. A refresh compares one small summary for each
+listener, and encodes each distinct message once.
+
+RESULTS
+
+## Wrong guesses
+
+- A stale relay's list first added any member whose record had been seen. The test of input orders failed on its fifth seed: a member who had left came back with a late record.
+- A cut burst first alarmed for 10 s even after an unmute. In `wan-detour`, 2 s mutes then gave 19 of 60 headsets alarms of over 8 s. The right's return ends it, as before.
+- A speaker's own call first suspended its alarms. A refused call then left a hole of 0.5 s, in 2 of 400 random seeds.
+- A standby that sends nothing leaves its last report to be adopted at the next failover. It now withdraws that report when it first withholds a change.
+
+## What remains
+
+Headsets and relays of 0.2.1 state no duty, so a relay infers one for them, in `assume_duty`, and converts the list in `flat_lists.rs`. Both can go with that release.

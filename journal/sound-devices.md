@@ -153,7 +153,10 @@ all rates together, and did not start. It now asks the device after fixing the r
 | Open `plughw` | Alone, it would ignore the user's `PCM` volume, and play louder than they set |
 | Open `plughw`, and apply the bypassed `softvol` gains in the callback | Chosen. Only for chains that neither filter nor route, and only if the period is shorter |
 
-On QEMU's HDA card with Debian's kernel, both directions then had a period of 240 samples, and 1,024 beside a running `aplay`. The emulator's timing says nothing about delay.
+On QEMU's HDA card with Debian's kernel, both directions then had a period of 240 samples, and 1,024 beside a running `aplay`. The gain in delay is unmeasured. The emulated CPU
+appears too slow for 5 ms periods: the client reported 45 to 65 ms there, against 27 to 31 ms through `dmix`. A physical card must confirm the choice.
+
+The first fix left the rate to `plug`, whose resampler then refused two periods over a slave at 8 kHz. The client now takes the card's nearest rate, and resamples itself.
 
 `softvol` reports its lowest step as -51 dB, and plays silence there, so the threshold of -60 dB missed it. Its control also stays in the mixer when a stream
 bypasses the plugin. Software volumes are therefore read from the device's own chain, and left out of the mixer's product.

@@ -141,3 +141,18 @@ fn audio_passes_through_devices_at_other_rates_and_after_the_server_restarts() {
     }
     listener.wait_for_tone(400, 1.0);
 }
+
+/// As with stock ALSA's `dmix`, the period of 5 ms is supported only at other rates.
+#[test]
+fn an_alsa_device_whose_shortest_period_is_too_long_opens_with_that_period() {
+    let (cluster, [anna]) = start_crew(1, ["anna"]);
+    let server = SoundServer::start(&cluster);
+    let path = cluster.get_path("sound").join("alsa.conf");
+    let definition = "pcm.slow { type plug hint.description Slow \
+        slave { pcm earpiece rate 8000 channels 1 format S16_LE } }";
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + definition).unwrap();
+    let mut headset = server.start_headset(&anna, "none", "--output slow");
+    wait_until("the device plays, with periods of 8 ms", || {
+        headset.get_status()["device_delay_ms"].as_f64() > Some(8.0)
+    });
+}

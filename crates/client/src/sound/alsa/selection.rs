@@ -86,13 +86,13 @@ pub(super) fn select_device(
     })
 }
 
-/// Returns the supported period that is nearest to `length`. cpal's range is too wide, because it
-/// holds for all rates together.
-fn clamp_period(
+/// Returns the rate and the period's length that are nearest to `options`. cpal's ranges are too
+/// wide: they include ALSA's resampler, which refuses some periods, and hold for all rates together.
+fn negotiate_timing(
     pcm: &PCM,
-    (sample_rate, channel_count, sample_format): (u32, u16, SampleFormat),
-    length: u32,
-) -> alsa::Result<u32> {
+    (channel_count, sample_format): (u16, SampleFormat),
+    options: DeviceOptions,
+) -> alsa::Result<(u32, u32)> {
     let parameters = HwParams::any(pcm)?;
     parameters.set_access(Access::RWInterleaved)?;
     parameters.set_format(match sample_format {
@@ -100,12 +100,15 @@ fn clamp_period(
         SampleFormat::I32 => Format::s32(),
         _ => Format::float(),
     })?;
-    parameters.set_rate(sample_rate, ValueOr::Nearest)?;
     parameters.set_channels(channel_count.into())?;
+    parameters.set_rate_resample(false)?;
+    let sample_rate = parameters.set_rate_near(options.sample_rate, ValueOr::Nearest)?;
+    let length = sample_rate * options.period_ms / 1000;
     // cpal buffers two periods. A plugin with no limit reports a negative one.
     let limits = [parameters.get_period_size_max()?, parameters.get_buffer_size_max()? / 2];
     let limits = limits.into_iter().filter(|limit| *limit > 0);
-    Ok(limits.fold(length as _, Ord::min).max(parameters.get_period_size_min()?) as u32)
+    let length = limits.fold(length as _, Ord::min).max(parameters.get_period_size_min()?);
+    Ok((sample_rate, length as u32))
 }
 
 fn select_format(
@@ -143,10 +146,9 @@ fn select_format(
     };
     let id = device.id()?;
     let pcm = PCM::new(id.id(), stream, true)?;
-    let length = sample_rate * options.period_ms / 1000;
-    // `clamp_period` fails for a card with the other byte order, which cpal converts.
-    let length =
-        clamp_period(&pcm, (sample_rate, channels, sample_format), length).unwrap_or(length);
+    // This fails for a card with the other byte order, which cpal converts.
+    let (sample_rate, length) = negotiate_timing(&pcm, (channels, sample_format), options)
+        .unwrap_or((sample_rate, sample_rate * options.period_ms / 1000));
     let hardware = pcm.info().ok().map(|info| (info.get_card(), info.get_device()));
     Ok(Selection {
         config: StreamConfig { channels, sample_rate, buffer_size: BufferSize::Fixed(length) },

@@ -68,13 +68,23 @@ impl Fixture {
     }
 
     /// Asserts that a view reaches the first headset, and that its alert reaches the control group.
+    /// The alert moves its speech to the emergency's channel.
     fn assert_messages_pass(&mut self, channel: &str) {
+        self.assert_view_arrives(channel);
+        self.assert_alert_passes();
+    }
+
+    fn assert_view_arrives(&mut self, channel: &str) {
         run_ctl(&self.cluster, &format!("channel add {channel}"));
         run_ctl(&self.cluster, &format!("join anna {channel} --listen-only"));
         let headset = &mut self.headsets[0];
         wait_until("the view arrives", || {
             headset.get_status()["channels"].to_string().contains(channel)
         });
+    }
+
+    fn assert_alert_passes(&mut self) {
+        let headset = &mut self.headsets[0];
         headset.send_command("emergency");
         let alert = wait_for_value("the alert arrives", || {
             let alerts = run_ctl(&self.cluster, "alert list");
@@ -89,18 +99,25 @@ impl Fixture {
 #[ignore = "needs root, and an idle machine"]
 fn speech_and_messages_continue_when_either_link_is_cut_or_removed() {
     let mut fixture = Fixture::start(INTERFACE_OPTIONS, &[0, 1]);
+    let run_during_cut =
+        |fixture: &mut Fixture, index, selectors: &[&str], action: &dyn Fn(&mut Fixture)| {
+            let rules = selectors
+                .iter()
+                .map(|selector| format!("add rule ip test faults {selector} link{index} drop;"));
+            fixture.network.router.run_script(&format!("nft '{}'", String::from_iter(rules)));
+            fixture.wait_for_link(index, true);
+            action(fixture);
+            fixture.network.router.run_script("nft flush chain ip test faults");
+            fixture.wait_for_link(index, false);
+        };
+    let cuts = [&["iifname", "oifname"][..], &["iifname"], &["oifname"]];
     for index in 0..2 {
-        for selectors in [&["iifname", "oifname"][..], &["iifname"], &["oifname"]] {
+        for selectors in cuts {
             let name = format!("cut-link{index}-{}", selectors.join("-"));
             fixture.assert_continuous_speech(&name, |fixture| {
-                let rules = selectors.iter().map(|selector| {
-                    format!("add rule ip test faults {selector} link{index} drop;")
+                run_during_cut(fixture, index, selectors, &|fixture| {
+                    fixture.assert_view_arrives(&name)
                 });
-                fixture.network.router.run_script(&format!("nft '{}'", String::from_iter(rules)));
-                fixture.wait_for_link(index, true);
-                fixture.assert_messages_pass(&name);
-                fixture.network.router.run_script("nft flush chain ip test faults");
-                fixture.wait_for_link(index, false);
                 // The next cut finds no copies in progress.
                 fixture.headsets[0].record_audio(4000);
             });
@@ -111,6 +128,11 @@ fn speech_and_messages_continue_when_either_link_is_cut_or_removed() {
             fixture.network.add_link(index);
             fixture.wait_for_link(index, false);
         });
+    }
+    for index in 0..2 {
+        for selectors in cuts {
+            run_during_cut(&mut fixture, index, selectors, &Fixture::assert_alert_passes);
+        }
     }
 }
 
@@ -146,8 +168,9 @@ fn starts_with_either_link_absent() {
                     .network
                     .headset
                     .run_script(&format!("ip link delete link{}", 1 - absent_index));
-                fixture.assert_messages_pass("yard");
+                fixture.assert_view_arrives("yard");
             });
+            fixture.assert_alert_passes();
         }
     }
 }

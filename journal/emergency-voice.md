@@ -38,6 +38,7 @@ reported the channel's listeners, but the cue sounded only if that changed durin
 | **An alarm while the own open alert has had no listener for 0.7 s** | Kept. It is a state, so it also ends when a recipient arrives |
 
 Control nodes derive the same from their sessions, as one problem for each site, because an explosion must not make 2,000 metric series.
+That alone was wrong after a move or a removal of the sender, because the former crew keeps the alert. So each relay also reports whose alerts its headsets hear.
 
 ## Recording
 

@@ -176,7 +176,7 @@ fn a_headset_outage_outlives_a_restart_of_its_relay() {
                 Instant::now(),
                 Timestamp::now(),
                 NodeId(1),
-                RelayToControl::Health(health),
+                RelayToControl::Health(health.into()),
             );
             soft.relay_health[&NodeId(1)].lost_headset_count
         });
@@ -193,7 +193,7 @@ fn a_headset_outage_ends_although_the_report_of_their_return_was_lost() {
             Instant::now(),
             Timestamp::now(),
             NodeId(1),
-            RelayToControl::Health(health),
+            RelayToControl::Health(health.into()),
         );
         assert_eq!(soft.relay_health[&NodeId(1)].lost_headset_count, lost_headset_count);
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quayvox_api::types::{Problem, ProblemKind as Kind};
 use quayvox_protocol::access::Alert;
-use quayvox_routing::{SiteId, User, UserId};
+use quayvox_routing::{Role, SiteId, User, UserId};
 
 use super::NodeState;
 
@@ -20,13 +20,19 @@ pub(super) fn check_emergencies(state: &NodeState, problems: &mut Vec<Problem>) 
     let users = state.snapshot.users.values().map(|user| &**user);
     let dispatchers =
         Vec::from_iter(users.filter(|user| user.dispatcher && can_hear(state, user.id)));
+    // Only relays know who has kept an alert after a move or its sender's removal.
+    let relays = state.get_topology().iter_nodes(Role::Relay);
+    let reports = relays.filter_map(|relay| state.soft.get_relay_health(relay.id));
+    let heard_senders = BTreeSet::from_iter(reports.flat_map(|health| &health.heard_alert_senders));
     let time_ms = state.clock.get_time().as_millisecond();
     let mut senders = BTreeMap::<_, BTreeSet<_>>::new();
     for record in records {
         let alert = &record.alert;
         let session = state.soft.iter_sessions(UserId(alert.id.user)).next();
         let site = session.map_or(SiteId(alert.site), |session| session.site);
-        let kind = if !has_listener(state, alert, site, &dispatchers) {
+        let is_heard = heard_senders.contains(&alert.id.user)
+            || has_listener(state, alert, site, &dispatchers);
+        let kind = if !is_heard {
             Kind::EmergencyUnheard
         } else if time_ms - record.raised_at_ms >= ACKNOWLEDGEMENT_TIMEOUT_MS {
             Kind::EmergencyUnacknowledged
@@ -60,7 +66,7 @@ fn can_hear(state: &NodeState, user: UserId) -> bool {
     state.soft.iter_sessions(user).any(|session| !session.device_faults.is_earpiece_lost)
 }
 
-/// `dispatchers` are those who can hear, and `current_site` is where the sender is.
+/// Judges by the present routes, which need no report from a relay. `dispatchers` are those who can hear, and `current_site` is where the sender is.
 fn has_listener(
     state: &NodeState,
     alert: &Alert,

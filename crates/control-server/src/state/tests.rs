@@ -37,7 +37,7 @@ fn send_message(state: &mut NodeState, relay: u32, message: RelayToControl) {
 fn send_health(state: &mut NodeState, relay: u32, set_fields: impl Fn(&mut RelayHealth)) {
     let mut health = RelayHealth::default();
     set_fields(&mut health);
-    send_message(state, relay, RelayToControl::Health(health));
+    send_message(state, relay, RelayToControl::Health(health.into()));
 }
 
 #[track_caller]

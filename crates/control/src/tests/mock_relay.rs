@@ -42,7 +42,7 @@ impl MockRelay {
         let heard = self.controls.iter().filter(|node| self.connections.contains_key(node));
         let health =
             RelayHealth { heard_control_nodes: heard.copied().collect(), ..RelayHealth::default() };
-        vec![RelayToControl::Status(report), RelayToControl::Health(health)]
+        vec![RelayToControl::Status(report), RelayToControl::Health(health.into())]
     }
 }
 

@@ -32,7 +32,7 @@ pub enum RelayToControl {
     ClosedAlerts(ClosedAlerts),
     /// Sent after connecting, and whenever it changes.
     #[prost(message, tag = "20")]
-    Health(RelayHealth),
+    Health(Box<RelayHealth>),
     /// A headset's request, for one control node.
     #[prost(message, tag = "22")]
     Request(crate::access::ForwardedRequest),
@@ -148,6 +148,9 @@ pub struct RelayHealth {
     /// Those that it has met in the last minute.
     #[prost(enumeration = "KernelLimit", repeated, tag = "70")]
     pub kernel_limits: Vec<i32>,
+    /// The senders of the emergencies that another person's headset at this relay hears.
+    #[prost(uint32, repeated, tag = "80")]
+    pub heard_alert_senders: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]

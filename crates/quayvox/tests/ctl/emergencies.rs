@@ -110,3 +110,28 @@ fn explain_routes_a_callee_to_a_call_only_after_the_answer() {
     cluster.wait_for_result("explain Bo Anna", |explanation| explanation["routed"] == true);
     assert!(is_diverted());
 }
+
+#[test]
+fn an_emergency_is_unheard_only_once_its_former_crew_is_offline() {
+    let cluster = DevCluster::start(&[]);
+    cluster.run_lines(&[
+        "channel add Gang",
+        "user add Anna",
+        "user add Bo",
+        "join Anna Gang",
+        "join Bo Gang",
+    ]);
+    let [mut anna, bo] = ["Anna", "Bo"].map(|user| cluster.start_headset(user));
+    send_command(&mut anna, "emergency");
+    cluster.wait_for_headset_event("Bo", "emergency");
+    cluster.wait_for_result("alert list", |alerts| alerts[0]["logged"] == true);
+    let is_unheard = |status: &Value| {
+        collect_field(&status["problems"], "kind").contains(&json!("emergency_unheard"))
+    };
+    for line in ["leave Anna Gang --wait", "user remove Anna"] {
+        cluster.run_line(line);
+        cluster.wait_for_result("status", |status| !is_unheard(status));
+    }
+    drop(bo);
+    cluster.wait_for_result("status", is_unheard);
+}

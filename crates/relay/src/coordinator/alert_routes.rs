@@ -28,6 +28,11 @@ impl AlertRoutes {
         self.has_changed
     }
 
+    /// Yields each sender whose alert carries voice, with its recipients.
+    pub fn iter_recipients(&self) -> impl Iterator<Item = (UserId, &BTreeSet<UserId>)> {
+        self.audiences.iter().map(|(sender, audience)| (*sender, &audience.recipients))
+    }
+
     pub fn has_changed(&self) -> bool {
         self.has_changed
     }

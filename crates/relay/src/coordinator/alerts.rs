@@ -5,7 +5,9 @@ use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::TrunkMessage;
-use quayvox_routing::{MAX_CHANNELS_PER_USER, MAX_NAME_LENGTH, NodeId, Revision, SiteId, UserId};
+use quayvox_routing::{
+    MAX_CHANNELS_PER_USER, MAX_NAME_LENGTH, NodeId, Revision, SiteId, UserId, UserKind,
+};
 
 use super::Coordinator;
 use super::alert_table::OfferCause;
@@ -106,6 +108,28 @@ impl Coordinator {
             (Some(alert), None) => self.send_to_controls(RelayToControl::Alert(alert)),
             (None, _) => self.send_pending_alerts(now),
         }
+    }
+
+    /// Returns `RelayHealth::heard_alert_senders`.
+    pub(super) fn list_heard_alert_senders(&self) -> Vec<u32> {
+        let Some(snapshot) = &self.snapshot else { return Vec::new() };
+        let can_hear = |sender: UserId, connection: ConnectionId| {
+            let session = &self.sessions.by_connection[&connection];
+            ![session.user, session.subject].contains(&sender)
+                && session.state.is_reachable
+                && !session.device_faults.is_earpiece_lost
+                && !session.device_details.is_some_and(|details| details.is_locked)
+                && snapshot
+                    .users
+                    .get(&session.user)
+                    .is_some_and(|user| user.kind != UserKind::Device)
+        };
+        let heard = self.alert_routes.iter_recipients().filter(|(sender, recipients)| {
+            let mut connections =
+                recipients.iter().flat_map(|user| self.sessions.iter_connections(*user));
+            connections.any(|connection| can_hear(*sender, connection))
+        });
+        heard.map(|(sender, _)| sender.0).collect()
     }
 
     /// A peer that has just restarted may have connected before the holder's first offer.

@@ -97,7 +97,7 @@ impl Coordinator {
             self.send_status();
             if self.reports.health.add_sample(self.sample_health(now)) {
                 let health = self.reports.health.get_health().clone();
-                self.send_to_controls(RelayToControl::Health(health));
+                self.send_to_controls(RelayToControl::Health(health.into()));
             }
         }
     }
@@ -132,6 +132,7 @@ impl Coordinator {
             kernel_limits: self.reports.kernel_limits.clone(),
             has_found_disk_damage: self.has_disk_damage_to_report(),
             heard_control_nodes: self.controls.iter_heard_nodes(now).map(|node| node.0).collect(),
+            heard_alert_senders: self.list_heard_alert_senders(),
             has_reachable_headsets: sessions.values().any(|session| session.state.is_reachable),
             reachable_headset_count,
             silent_headset_count,
@@ -154,10 +155,10 @@ impl Coordinator {
         let messages = [
             // A connection can open before the first sample. The status follows, because it makes
             // the relay reachable, with the health that the control node has by then.
-            RelayToControl::Health(RelayHealth {
+            RelayToControl::Health(Box::new(RelayHealth {
                 has_found_disk_damage: self.has_disk_damage_to_report(),
                 ..self.reports.health.get_health().clone()
-            }),
+            })),
             self.build_status_message(),
         ];
         for message in

@@ -14,9 +14,6 @@ from local_cluster import TIMEOUT_S, Cluster, Headset, run_cluster, wait_until
 from playwright.sync_api import Browser, Error, expect
 
 CREW_NUMBERS = itertools.count(1000)
-MAX_PROBE_COUNT = 12
-# Relays sample their health once a second.
-PROBE_TIMEOUT_S = 2.5
 CORES_PER_WORKER = 2
 # Further workers save less time than their clusters and browsers need to start.
 MAX_WORKER_COUNT = 8
@@ -53,17 +50,11 @@ def end_headset_outages(cluster: Cluster, suffix: str) -> None:
         problems = cluster.call_api("/v1/status")["problems"]
         return {item["subject"] for item in problems if item["kind"] == "headsets_unreachable"}
 
-    # While lost sessions last, an outage ends only once more headsets are heard than are silent.
-    names: list[str] = []
-    with ExitStack() as headsets:
-        while sites := list_sites():
-            assert len(names) < MAX_PROBE_COUNT, f"the outage of {sites} does not end"
-            names.append(f"Probe {len(names)} {suffix}")
-            cluster.apply_operations({"op": "add_user", "name": names[-1], "site": min(sites)})
-            headsets.enter_context(cluster.run_headset(names[-1]))
-            with suppress(TimeoutError):
-                wait_until(lambda sites=sites: list_sites() != sites, PROBE_TIMEOUT_S)
-    for name in names:
+    for site in list_sites():
+        name = f"Probe {site} {suffix}"
+        cluster.apply_operations({"op": "add_user", "name": name, "site": site})
+        with cluster.run_headset(name):
+            wait_until(lambda site=site: site not in list_sites())
         cluster.apply_operations({"op": "remove_user", "user": name})
 
 

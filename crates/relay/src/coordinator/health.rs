@@ -34,7 +34,7 @@ pub(super) struct HealthSample {
     pub overloaded_workers: Vec<u32>,
 }
 
-/// The numbers of headsets when most were last silent.
+/// The numbers of headsets at the worst of an outage.
 #[derive(Clone, Copy)]
 struct HeadsetOutage {
     silent_count: u32,
@@ -78,11 +78,13 @@ impl HealthDetector {
     pub fn add_sample(&mut self, sample: HealthSample) -> bool {
         let (silent_count, reachable_count) =
             (sample.silent_headset_count, sample.reachable_headset_count);
-        // The next shift may be smaller, so recovery is relative to the headsets that remained.
-        self.outage.take_if(|outage| 2 * reachable_count > 3 * outage.reachable_count);
         if silent_count > reachable_count {
-            let silent_count = silent_count.max(self.outage.map_or(0, |old| old.silent_count));
-            self.outage = Some(HeadsetOutage { silent_count, reachable_count });
+            let outage = self.outage.get_or_insert(HeadsetOutage { silent_count, reachable_count });
+            outage.silent_count = outage.silent_count.max(silent_count);
+            outage.reachable_count = outage.reachable_count.min(reachable_count);
+        } else {
+            // The next shift may be smaller, so recovery is relative to the headsets that remained.
+            self.outage.take_if(|outage| 2 * reachable_count > 3 * outage.reachable_count);
         }
         let is_stable = sample.is_in_service
             && sample.has_reachable_headsets == self.health.has_reachable_headsets;
@@ -136,6 +138,11 @@ mod tests {
     fn outage_outlives_its_connections_and_ends_when_a_headset_connects() {
         let samples = [(600, 0), (0, 600), (0, 20), (0, 0), (1, 0)];
         assert_eq!(collect_lost_counts(samples), [0, 600, 600, 600, 0]);
+    }
+
+    #[test]
+    fn outage_ends_although_a_headset_connects_before_the_silent_ones_time_out() {
+        assert_eq!(collect_lost_counts([(3, 0), (0, 3), (1, 2), (1, 0)]), [0, 3, 3, 0]);
     }
 
     #[test]

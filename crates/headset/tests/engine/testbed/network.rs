@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quayvox_harness::HarnessTime;
 use quayvox_protocol::access::{HeadsetMessage, RelayMessage};
+use quayvox_protocol::datagram::LineProbe;
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::*;
@@ -156,10 +157,13 @@ impl Testbed {
         }
     }
 
-    /// Returns `None` unless the first of `hosts` is a client with a mutator.
+    /// Returns `None` unless the first of `hosts` is a client with a mutator, and `datagram` is no probe.
     fn mutate_datagram(&mut self, hosts: [Host; 2], datagram: &mut [u8]) -> Option<Vec<u8>> {
         let Host::Client(index) = hosts[0] else { return None };
-        let mutator = self.clients[index].mutator.as_mut()?;
+        let mutator = self.clients[index]
+            .mutator
+            .as_mut()
+            .filter(|_| LineProbe::parse(datagram).is_none())?;
         let keys = derive_keys(self.network.find_connection(hosts)?, true);
         Some(mutator.mutate_datagram(keys.send, datagram))
     }

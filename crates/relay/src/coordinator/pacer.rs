@@ -73,7 +73,9 @@ impl Coordinator {
     /// Makes `serve_slot` run for `connection` in its next slot.
     pub(super) fn request_slot(&mut self, now: LocalTime, connection: ConnectionId) {
         let Some(session) = self.sessions.by_connection.get(&connection) else { return };
-        let is_awaited = session.state.is_primary || session.state.applied.is_none();
+        let is_awaited = session.state.is_primary
+            || session.state.applied.is_none()
+            || self.has_lost_mesh_peer();
         let period = match is_awaited {
             true if self.pacer.has_large_batch(now) => LARGE_BATCH_PERIOD,
             true => PRIMARY_PERIOD,

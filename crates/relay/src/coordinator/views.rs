@@ -33,7 +33,7 @@ const MAX_PROMPT_LISTENER_COUNT: usize = 16;
 pub(super) enum Pace {
     /// They wait for its slot, unless another datagram carries them.
     Paced,
-    /// Its slot has come. A standby leaves the view to the primary.
+    /// Its slot has come. A standby leaves the view to the primary, unless that may have failed.
     InSlot,
     /// At once, as a record if possible.
     Prompt,
@@ -158,6 +158,11 @@ impl Coordinator {
         snapshot.build_view(session.subject)
     }
 
+    /// Returns whether a relay of this site, which may be a headset's primary, is dead or cut off.
+    pub(super) fn has_lost_mesh_peer(&self) -> bool {
+        self.peers.iter_unreachable_mesh_peers().next().is_some()
+    }
+
     /// Sends the statement of the user's rights if they have changed. Returns whether it must wait
     /// for a slot.
     fn update_rights(&mut self, connection: ConnectionId, view: &View, pace: Pace) -> bool {
@@ -185,6 +190,7 @@ impl Coordinator {
         pace: Pace,
     ) -> bool {
         let may_send_views = self.lifecycle.is_current() || self.replica.is_applied_verified();
+        let has_lost_peer = pace == Pace::InSlot && self.has_lost_mesh_peer();
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return false };
         let (views, revision) = (&mut session.views, Some(view.revision));
         if revision == session.state.applied {
@@ -201,7 +207,7 @@ impl Coordinator {
             return false;
         }
         // A standby has no base once a ping has shown that the primary's update is missing.
-        let is_sender = session.state.is_primary || base.is_none();
+        let is_sender = session.state.is_primary || base.is_none() || has_lost_peer;
         let is_due = pace >= Pace::Prompt || pace == Pace::InSlot && is_sender;
         // The user's rights and alert channels must arrive before the view.
         let may_use_record = views.accepts_records
@@ -240,7 +246,8 @@ impl Coordinator {
             }
             _ => {
                 views.add_unconfirmed(view);
-                is_sender
+                // A standby reconsiders in each of its slots, until a ping confirms the view.
+                session.state.is_reachable || pace == Pace::Paced
             }
         }
     }

@@ -16,3 +16,4 @@ mod second_link;
 mod signatures;
 mod spares;
 mod support;
+mod views;

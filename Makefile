@@ -67,6 +67,8 @@ acceptance-wifi:
 
 acceptance-audio: .venv/acceptance.installed
 	cargo test --locked --release --package quayvox --test headset -- --ignored --test-threads 1
+	@tools/install-packages.sh alsa-utils cpio kmod qemu-system-x86
+	QUAYVOX=$(QUAYVOX) $(PYTHON) testing/processes/check_sound_card.py
 	$(PYTHON) tools/measure_speech_quality.py
 	@tools/install-packages.sh asterisk-core-sounds-en lincity-ng-data scratch \
 		$(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-g722)

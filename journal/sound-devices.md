@@ -153,8 +153,9 @@ all rates together, and did not start. It now asks the device after fixing the r
 | Open `plughw` | Alone, it would ignore the user's `PCM` volume, and play louder than they set |
 | Open `plughw`, and apply the bypassed `softvol` gains in the callback | Chosen. Only for chains that neither filter nor route, and only if the period is shorter |
 
-On QEMU's HDA card with Debian's kernel, both directions then had a period of 240 samples, and 1,024 beside a running `aplay`. The gain in delay is unmeasured. The emulated CPU
-appears too slow for 5 ms periods: the client reported 45 to 65 ms there, against 27 to 31 ms through `dmix`. A physical card must confirm the choice.
+On QEMU's HDA card with Debian's kernel, both directions then had a period of 240 samples, and 1,024 beside a running `aplay`. `check_sound_card.py` tests that.
+The first reading of the delay looked like a loss: 45 to 65 ms, against 27 to 31 through `dmix`. But the emulated CPU was too slow for 5 ms periods, and
+`device_delay_ms` omits the two blocks. With `-icount shift=0` it fell to 18 ms within 12 s, against 17: with the blocks, about 28 ms against 59. No physical card was measured.
 
 The first fix left the rate to `plug`, whose resampler then refused two periods over a slave at 8 kHz. The client now takes the card's nearest rate, and resamples itself.
 

@@ -18,6 +18,7 @@ channel, the talker gets only the no-listeners cue, if no one else hears her. Th
 
 **Tests.** `a_safety_critical_talker_is_warned_of_a_member_who_missed_a_move_that_no_node_holds`.
 
-**Seen again.** Random seed 689639 fails `liveness`, on 0.2.0 too. Two control disks were corrupt, and the only relay restarted on an old disk and got back only to version 19,
+**Seen again.** At 0.2.1, random seed 689639 failed `liveness`. Two control disks were corrupt, and the only relay restarted on an old disk and got back only to version 19,
 which the listener also had. The talker's move into that channel was version 23, and her headset had 25. The talker and the listener both had a member alarm.
-`a_listener_that_missed_a_move_hears_its_talker_without_a_majority` in the simulator's `known_issues.rs` runs that seed, and may fail.
+A change of timing made that seed miss the bug, so `a_listener_that_missed_a_move_hears_its_talker_without_a_majority` in the engine's `known_issues.rs` now scripts it.
+The seed then showed `false_effect` instead: three headsets that were out of reach never got a mute that every node later lost, which is promise 2's stated limit.

@@ -1,6 +1,7 @@
 //! Open bugs. Each test asserts the correct behaviour, and is expected to fail at that assertion.
 
 use quayvox_headset::StoredState;
+use quayvox_protocol::storage::DiskState;
 use quayvox_routing::Operation;
 
 use crate::testbed::*;
@@ -96,4 +97,23 @@ fn a_return_and_a_power_off_behind_a_partition_do_not_alarm_at_a_later_join() {
         .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
     testbed.advance_millis(4000);
     assert!(testbed.get_alarms(TALKER).is_empty(), "known issue: the joiner has a false alarm");
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_listener_that_missed_a_move_hears_its_talker_without_a_majority() {
+    let mut testbed = Testbed::start(3);
+    let old_disk = testbed.relay_disks[0].clone();
+    testbed.set_link_state(LISTENER, LinkState::Down);
+    let users = ["user-0", "user-1", "user-2"];
+    testbed.apply_change(users.map(|user| Operation::move_user(user, "crew", "crane")));
+    testbed.is_control_up = false;
+    (0..testbed.relays.len()).for_each(|index| testbed.kill_relay(index));
+    testbed.start_relay_on_disk(0, DiskState { is_current: false, ..old_disk });
+    testbed.set_link_state(LISTENER, LinkState::Up);
+    testbed.advance_millis(10_000);
+    assert!(testbed.clients[LISTENER].engine.get_status(testbed.now).primary.is_some());
+    let listeners = testbed.find_listeners(TALKER);
+    assert!(listeners.contains(&2), "the listener that got the move must hear the talker");
+    assert!(listeners.contains(&LISTENER), "known issue: the listener hears nothing");
 }

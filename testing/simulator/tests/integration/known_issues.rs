@@ -359,8 +359,3 @@ fn a_relay_that_refuses_does_not_delay_the_fallback_to_a_third_site() {
 fn a_slow_cell_with_hidden_headsets_carries_speech_after_relay_failures() {
     check_random_seed(652_510, ViolationKind::Liveness);
 }
-
-#[test]
-fn a_listener_that_missed_a_move_hears_its_talker_without_a_majority() {
-    check_random_seed(689_639, ViolationKind::Liveness);
-}

@@ -110,3 +110,25 @@ fn quality_lists_the_time_in_which_a_site_had_no_relay() {
         expect_success(cluster.run_with_input("quality", "")).contains("NO RELAY FROM")
     });
 }
+
+/// The right's `base_version` is checked before the request is submitted, not when it applies.
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_recording_right_conflicts_with_a_concurrent_edit_of_its_account() {
+    let cluster = DevCluster::start(&[]);
+    for name in (0..100).map(|index| format!("account-{index}")) {
+        let body = json!({"name": name, "role": "viewer", "password": "12345678"});
+        let accounts = cluster.post_json("/v1/accounts", body).unwrap();
+        let mut accounts = accounts.as_array().unwrap().iter();
+        let version = &accounts.find(|account| account["name"] == name).unwrap()["version"];
+        let edit = json!({"key": format!("edit {name}"), "name": name, "role": "dispatcher", "sites": [], "base_version": version});
+        let grant = json!({"key": format!("grant {name}"), "name": name, "granted": true, "base_version": version});
+        let results = std::thread::scope(|scope| {
+            let edit = scope.spawn(|| cluster.post_json("/v1/accounts/update", edit));
+            [cluster.post_json("/v1/recording-rights", grant), edit.join().unwrap()]
+        });
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        assert!(!errors.is_empty(), "known issue: both edits of version {version} applied");
+        assert_eq!(errors, [quayvox_api::types::ErrorCode::Conflict]);
+    }
+}

@@ -105,6 +105,8 @@ fn a_listener_that_missed_a_move_hears_its_talker_without_a_majority() {
     let mut testbed = Testbed::start(3);
     let old_disk = testbed.relay_disks[0].clone();
     testbed.set_link_state(LISTENER, LinkState::Down);
+    // Until its sessions have expired, the testbed would deliver their messages at its return.
+    testbed.advance_millis(20_000);
     let users = ["user-0", "user-1", "user-2"];
     testbed.apply_change(users.map(|user| Operation::move_user(user, "crew", "crane")));
     testbed.is_control_up = false;

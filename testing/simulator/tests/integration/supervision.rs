@@ -74,3 +74,17 @@ fn battery_swaps_on_a_large_channel_keep_shared_access_points_on_time() {
         assert!(history.headsets.iter().any(|headset| !headset.alarms.is_empty()));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn the_crash_of_two_of_three_relays_causes_no_alarm() {
+    let event = "{at_s=2, repeat_every_s=8, action='kill_relay', site=0, for_s=3}";
+    let events = format!("events=[{event}, {event}]");
+    for seed in 0..24 {
+        let overrides = ["duration_s=32", "cluster.relays_per_site=3", &events];
+        let scenario = Scenario { random_faults: None, ..parse_scenario(seed, &overrides) };
+        let report = analyze(&simulate_scenario(&scenario).unwrap());
+        assert!(report.is_success(), "{}", report.format_summary());
+        assert_eq!(report.false_alarm_examples, [""; 0], "known issue: seed {seed}");
+    }
+}

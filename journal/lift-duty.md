@@ -25,22 +25,42 @@ expected, and an acknowledgement of (run, cause). **A second rule** (`bursts.rs`
 | What orders two statements? | Ages, as alerts have: a message that waits out an outage looks newer than it is. A serial that relays assign: two relays with a live and a dying session outbid each other for 1.2 s | The headset's stored counter. A relay that is ahead says so, and the headset continues from there, as a SWIM member refutes a suspicion |
 | Does a record carry the run? | Without it, "off" from a relay and a record of an unknown stream can be ordered only by arrival | Yes, one byte |
 | Who holds a loss for more than 5 minutes? | Relays: every worker who ends a shift with a flat battery would alarm the next lift | Each member that met the headset. So relays keep "off" for good, or such a member would never learn of it |
-| When does a second headset replace a lost one? | Never: a false alarm at the next handover, for each worker who swaps a dead unit. At once: a spare that starts on the rack hides a loss. The old rule depended on the observer's right at that instant | When it started after the loss, and has run for 15 s. An alarm that sounds stays |
+| When does a second headset replace a lost one? | Never: a false alarm at the next handover, for each worker who swaps a dead unit. At once: a spare that starts on the rack hides a loss. The old rule depended on the observer's right at that instant | When it started after the loss, and has run for 15 s; and only for a member with no speak right and no unanswered alarm |
 | A member who is lost on another channel? | The others cannot tell whether it selects the lift again. Always alarming sounds for each supervisor who may speak on many lifts | It alarms listen-only members if it is in a call, or the lift has no other speaker |
-| Does an acknowledgement survive a restart? | It must, now that a restarted headset learns of every loss. But the member may return and fail again meanwhile | It is stored with the run, and a member starts a new run when it regains its link |
+| Does an acknowledgement survive a restart? | It must, now that a restarted headset learns of every loss. But the member may return and fail again meanwhile | It is stored with the run, and a member starts a new run when it regains its link or its devices |
 
 ## Presence
 
 A relay keeps each member with the serial of its last change, and each session with the serial that it was sent. A refresh compares one small summary for each
 listener, and encodes each distinct message once.
 
-RESULTS
+On-time share of `limits/critical-120` in the simulator, which was 72% with 30 headsets per access point. The rows have different seeds, and add up.
+
+| Change | 30 per access point | 40 per access point |
+| --- | --- | --- |
+| Primary only, changes only, 100 ms slots; all 120 may speak (3 seeds) | 99.85 to 99.996 | 94.9 to 97.5 |
+| The scenario's 116 listeners get only its 4 speakers (20 seeds) | 99.992 or more | 96.8 at worst; 14 seeds reach 99.9 |
+| Slots of 300 ms above 32 users, and 1 s for a return; all may speak (3 seeds) | not run | 99.70 to 99.96 |
+| The same, as in the scenario (20 seeds) | 99.993 or more | 99.69 at worst; 15 seeds reach 99.9 |
+
+The last two rows also have other changes to congestion and views. Three of the five seeds that miss at 40 do so with no event at all; the others get 99.83 and 99.85.
+The long slots have a price: an alarm ends up to 1 s late, and a cut together with a relay's pause took 2.18 s to alarm above 32 users.
+
+## Results
+
+The test on real processes that had found 13 missing alarms in 159 episodes found none, and no false one, in 598 with relay faults.
+The model in `random_lifts.rs` passed 394 of 400 seeds. Two seeds were the hole after a refused call, below. Four were alarms 1.1 s after two of three relays crashed together, which is open:
+the trunks or the headset need too long to reach the third.
 
 ## Wrong guesses
 
 - A stale relay's list first added any member whose record had been seen. The test of input orders failed on its fifth seed: a member who had left came back with a late record.
 - A cut burst first alarmed for 10 s even after an unmute. In `wan-detour`, 2 s mutes then gave 19 of 60 headsets alarms of over 8 s. The right's return ends it, as before.
 - A speaker's own call first suspended its alarms. A refused call then left a hole of 0.5 s, in 2 of 400 random seeds.
+- A maximum is only as good as the counter. A headset with no stored run, behind relays that had lost their disks, stayed "off" for the members who remembered. So did an upgraded
+  headset, for which another site had counted runs. Peers now return the greater pair, and a member believes a headset that it hears.
+- "Off duty" first cut a burst as a state, not as a change. A speaker whose first frames overtook the list then alarmed 33 of 34 listeners.
+- Replacement first applied to every member, which let a restart or a mute end an alarm that no one had acknowledged.
 - A standby that sends nothing leaves its last report to be adopted at the next failover. It now withdraws that report when it first withholds a change.
 
 ## What remains

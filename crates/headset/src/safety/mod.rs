@@ -137,6 +137,7 @@ impl Headset {
     pub(crate) fn update_duty(&mut self) {
         let is_locked = self.supervision.is_powering_off() || !self.may_have_wearer;
         self.own_duty.set_wearer(self.wearer, is_locked);
+        self.own_duty.set_faults(self.device_reports.get_faults());
         let duty = self.own_duty.get_duty();
         if let Some(message) = self.device_reports.edit_details(|details| details.duty = Some(duty))
         {

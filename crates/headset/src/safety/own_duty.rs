@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::access::Duty;
+use quayvox_protocol::access::{DeviceFaults, Duty};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::UserId;
 
@@ -16,12 +16,19 @@ pub(crate) struct OwnDuty {
     /// The greatest value that a relay has returned.
     confirmed: Duty,
     powered_off_at: Option<LocalTime>,
+    has_fault: bool,
 }
 
 impl OwnDuty {
     pub fn new(previous_run: u32) -> Self {
         let duty = Duty { run: previous_run.saturating_add(1), is_off: false };
-        Self { duty, wearer: None, confirmed: Duty::default(), powered_off_at: None }
+        Self {
+            duty,
+            wearer: None,
+            confirmed: Duty::default(),
+            powered_off_at: None,
+            has_fault: false,
+        }
     }
 
     pub fn get_duty(&self) -> Duty {
@@ -36,6 +43,14 @@ impl OwnDuty {
             self.start_run();
         }
         self.duty.is_off = is_off;
+    }
+
+    /// The repair of the last faulty device starts a run.
+    pub fn set_faults(&mut self, faults: DeviceFaults) {
+        let had_fault = std::mem::replace(&mut self.has_fault, faults != DeviceFaults::default());
+        if had_fault && !self.has_fault {
+            self.start_run();
+        }
     }
 
     /// The other members' acknowledgements do not cover the loss of a later run.

@@ -1,7 +1,7 @@
 //! Who is expected on a lift: across sign-ins, restarts and lost disks, and with released headsets.
 
-use quayvox_headset::{Cue, StoredState, TalkMode};
-use quayvox_routing::Operation;
+use quayvox_headset::{Cue, DeviceFaults, StoredState, TalkMode};
+use quayvox_routing::{Operation, SiteId};
 
 use crate::supervision::{
     DRIVER, SIGNALLER, THIRD, count_member_cues, list_lost_members, move_to_crane, power_off,
@@ -197,6 +197,9 @@ fn a_running_member_expects_a_lost_one_for_longer_than_the_relays_do() {
     testbed.set_link_state(THIRD, LinkState::Down);
     testbed.advance_millis(320_000);
     assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-2"]);
+    power_off(&mut testbed, DRIVER);
+    testbed.restart_client(DRIVER);
+    testbed.advance_millis(2000);
     testbed.apply_change([Operation::join_channel("user-1", "crane", false)]);
     testbed.advance_millis(1700);
     assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"]);
@@ -287,4 +290,133 @@ fn a_headset_is_warned_of_a_lost_member_who_joined_during_its_restart() {
     let counts = [SIGNALLER, 2]
         .map(|index| testbed.clients[index].engine.get_status(testbed.now).lost_members.len());
     assert_eq!(counts, [1, 1]);
+}
+
+/// The signaller and the driver may speak, and the others only listen.
+fn start_crew(client_count: usize) -> Testbed {
+    let mut testbed = start_lift(client_count, 0);
+    testbed.apply_change((THIRD..client_count).flat_map(|index| {
+        let name = &format!("user-{index}");
+        [Operation::join_channel(name, "crane", true), Operation::leave_channel(name, "crew")]
+    }));
+    testbed.advance_millis(2000);
+    testbed
+}
+
+#[test]
+fn a_speaker_who_talks_as_soon_as_the_headset_starts_causes_no_alarm() {
+    for client_count in [18, 35] {
+        let mut testbed = start_crew(client_count);
+        power_off(&mut testbed, DRIVER);
+        testbed.advance_millis(2000);
+        testbed.restart_client(DRIVER);
+        testbed.set_talk_mode(DRIVER, TalkMode::OpenMicrophone);
+        testbed.advance_millis(3000);
+        assert!(testbed.clients[THIRD].iter_played().count() > 100);
+        assert!((0..client_count).all(|index| count_member_cues(&testbed, index)[0] == 0));
+    }
+}
+
+#[test]
+fn a_headset_is_expected_although_it_and_its_relays_have_lost_its_run() {
+    for site in [0, 1] {
+        let mut testbed = start_lift(3, 0);
+        testbed.clients[DRIVER].site = SiteId(site as u32);
+        testbed.restart_client(DRIVER);
+        testbed.advance_millis(3000);
+        power_off(&mut testbed, DRIVER);
+        testbed.advance_millis(1000);
+        [2 * site, 2 * site + 1].into_iter().for_each(|index| testbed.kill_relay(index));
+        [2 * site, 2 * site + 1].into_iter().for_each(|index| testbed.start_relay(index));
+        testbed.advance_millis(12_000);
+        testbed.clients[DRIVER].stored_state = StoredState::default();
+        testbed.restart_client(DRIVER);
+        testbed.advance_millis(4000);
+        testbed.set_link_state(DRIVER, LinkState::Down);
+        testbed.apply_change([move_to_crane(THIRD)]);
+        testbed.advance_millis(1700);
+        for index in [SIGNALLER, THIRD] {
+            assert_eq!(list_lost_members(&testbed, index), ["user-1"], "site {site}, {index}");
+        }
+    }
+}
+
+#[test]
+fn a_replaced_headset_alarms_a_speaker_until_that_is_acknowledged() {
+    for is_muted_at_loss in [true, false] {
+        let mut testbed = start_lift_with_two_listeners();
+        if is_muted_at_loss {
+            testbed.apply_change([Operation::mute_user("user-0")]);
+        }
+        testbed.set_link_state(THIRD, LinkState::Down);
+        testbed.advance_millis(3000);
+        testbed.add_second_headset(THIRD);
+        testbed.advance_millis(18_000);
+        if !is_muted_at_loss {
+            testbed.apply_change([Operation::join_channel("user-0", "crane", true)]);
+        }
+        power_off(&mut testbed, SIGNALLER);
+        testbed.restart_client(SIGNALLER);
+        testbed.advance_millis(2000);
+        testbed.apply_change([
+            Operation::unmute_user("user-0"),
+            Operation::join_channel("user-0", "crane", false),
+        ]);
+        testbed.advance_millis(1700);
+        assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-2"], "{is_muted_at_loss}");
+    }
+}
+
+#[test]
+fn an_acknowledged_device_fault_does_not_cover_a_later_one_that_the_member_missed() {
+    let set_earpiece_lost = |testbed: &mut Testbed, is_earpiece_lost| {
+        let faults = DeviceFaults { is_earpiece_lost, ..DeviceFaults::default() };
+        testbed.clients[DRIVER].engine.set_device_faults(testbed.now, faults);
+        testbed.advance_millis(2000);
+    };
+    for (client_count, is_restart) in [(3, true), (35, false)] {
+        let mut testbed = start_crew(client_count);
+        set_earpiece_lost(&mut testbed, true);
+        testbed.clients[THIRD].engine.acknowledge_alarms();
+        match is_restart {
+            true => power_off(&mut testbed, THIRD),
+            false => testbed.apply_change([Operation::join_channel("user-1", "crane", true)]),
+        }
+        [false, true].into_iter().for_each(|is_lost| set_earpiece_lost(&mut testbed, is_lost));
+        match is_restart {
+            true => testbed.restart_client(THIRD),
+            false => testbed.apply_change([Operation::join_channel("user-1", "crane", false)]),
+        }
+        testbed.advance_millis(2000);
+        assert_eq!(list_lost_members(&testbed, THIRD), ["user-1"], "{client_count}");
+    }
+}
+
+#[test]
+fn a_device_that_is_cut_off_at_any_instant_of_its_sign_in_is_expected_if_it_unlocks() {
+    let mut unlocked_count = 0;
+    for delay_ms in (0..60).step_by(3) {
+        let mut testbed = start_lift(2, 0);
+        testbed.add_badge_user("anna", "crane");
+        let unit = testbed.add_pooled_device("unit");
+        testbed.clients[unit].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+        testbed.advance_millis(delay_ms);
+        testbed.clients[unit].uplink = LinkState::Down;
+        testbed.advance_millis(2200);
+        if !testbed.clients[unit].engine.is_signed_out() {
+            assert_eq!(list_lost_members(&testbed, SIGNALLER), ["anna"], "after {delay_ms} ms");
+            unlocked_count += 1;
+        }
+    }
+    assert!((1..20).contains(&unlocked_count), "{unlocked_count} of 20 sign-ins completed");
+}
+
+#[test]
+fn a_listener_is_warned_of_the_only_speaker_who_is_lost_while_only_listening() {
+    let mut testbed = start_lift_with_two_listeners();
+    testbed.set_talk_mode(SIGNALLER, TalkMode::Off);
+    testbed.advance_millis(2000);
+    testbed.set_link_state(SIGNALLER, LinkState::Down);
+    testbed.advance_millis(2000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
 }

@@ -8,7 +8,7 @@ use crate::trunk::Availability;
 /// values the greater is the later, so copies merge in any order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message)]
 pub struct Duty {
-    /// Increases at each start and sign-in, and when a lift's member regains its link.
+    /// Increases at each start and sign-in, and when a lift's member regains its link or its devices.
     #[prost(uint32, tag = "1")]
     pub run: u32,
     /// The run has ended with a power-off or a sign-out.

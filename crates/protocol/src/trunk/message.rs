@@ -132,7 +132,10 @@ pub struct Presence {
     /// Those of `unreachable` who are on duty. A relay of release 0.2.1 needs them.
     #[prost(uint32, repeated, tag = "9")]
     pub lost: Vec<u32>,
-    /// The changed registers. A complete presence has all that the sender knows or, between sites,
+    /// From a relay of release 0.2.1, in a complete presence: the ms since each user's loss.
+    #[prost(btree_map = "uint32, uint32", tag = "10")]
+    pub loss_ages_ms: std::collections::BTreeMap<u32, u32>,
+    /// The changed registers, or the greater ones in answer to outdated ones. A complete presence has all that the sender knows or, between sites,
     /// those of its site.
     #[prost(message, repeated, tag = "11")]
     pub duties: Vec<DutyRecord>,

@@ -6,8 +6,8 @@ use quayvox_protocol::access::{Duty, RelayMessage, get_device_tag};
 use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_protocol::trunk::{Availability, DutyRecord};
-use quayvox_routing::UserId;
+use quayvox_protocol::trunk::{Availability, DutyRecord, Presence, TrunkMessage};
+use quayvox_routing::{NodeId, UserId};
 
 use super::Coordinator;
 use super::duty_table::{DutyTable, HeadsetKey, Origin, create_record, get_record_key};
@@ -34,6 +34,8 @@ pub(super) struct SessionDuty {
     /// The latest statement that was merged: its user and its value. For a headset that states no
     /// duty, the run is 0.
     merged: Option<(UserId, Duty)>,
+    /// The device has got a holder since that statement, and is presumed to be unlocking.
+    is_unlocking: bool,
     /// The latest `RelayMessage::Duty`.
     sent: Option<Duty>,
     /// The headset states no duty, and the previous sweep found it reachable, but off duty.
@@ -62,19 +64,31 @@ impl Coordinator {
             let (Some(key), Some(session)) = (key, session) else { continue };
             let Some(details) = session.device_details else { continue };
             let stated = details.duty.unwrap_or(Duty { run: 0, is_off: details.is_locked });
-            let is_new = session.duty.merged.replace((user, stated)) != Some((user, stated));
-            if details.duty.is_some() {
-                let merged = self.duties.table.get_duty(key).unwrap_or_default().max(stated);
-                if (merged > stated || merged.is_off)
-                    && session.duty.sent.replace(merged) != Some(merged)
-                {
-                    self.send_to_headset(connection, RelayMessage::Duty(merged));
-                }
+            let previous = session.duty.merged.replace((user, stated));
+            let is_new = previous != Some((user, stated));
+            if details.duty.is_none() {
                 if is_new {
-                    self.merge_duty(now, &create_record(key, stated), OWN_SESSION, true);
+                    self.assume_duty(now, key, stated.is_off, true);
                 }
-            } else if is_new {
-                self.assume_duty(now, key, stated.is_off, true);
+                continue;
+            }
+            // The link may fail before the device can state the run of its new holder.
+            let has_holder = user != session.subject && session.state.is_reachable;
+            let is_unlocking = &mut session.duty.is_unlocking;
+            if is_new {
+                *is_unlocking =
+                    has_holder && stated.is_off && previous.is_some_and(|old| old.1 == stated);
+            }
+            *is_unlocking &= !details.is_locked;
+            let next_run = Duty { run: stated.run.saturating_add(1), is_off: false };
+            let duty = if *is_unlocking { next_run } else { stated };
+            let merged = self.duties.table.get_duty(key).unwrap_or_default().max(duty);
+            if (merged > duty || merged.is_off) && session.duty.sent.replace(merged) != Some(merged)
+            {
+                self.send_to_headset(connection, RelayMessage::Duty(merged));
+            }
+            if is_new {
+                self.merge_duty(now, &create_record(key, duty), OWN_SESSION, true);
             }
         }
     }
@@ -119,16 +133,44 @@ impl Coordinator {
         self.merge_duty(now, &create_record(key, Duty { run, is_off }), origin, is_own_session);
     }
 
-    pub(super) fn merge_peer_duties(
-        &mut self,
-        now: LocalTime,
-        records: &[DutyRecord],
-        Origin { is_on_site, is_live }: Origin,
-    ) {
-        for record in records {
-            let origin = Origin { is_on_site: is_on_site && !record.is_remote, is_live };
-            if self.merge_duty(now, record, origin, false) && record.duty.is_off {
-                self.exchange_duties(now, UserId(record.user));
+    /// A peer that holds a lesser duty gets the register in return, so that the headset learns of it.
+    pub(super) fn merge_peer_duties(&mut self, now: LocalTime, node: NodeId, presence: &Presence) {
+        let scope = self.peers.by_node.get(&node).and_then(|peer| peer.scope);
+        let mut reply = Presence::new(false, []);
+        for record in &presence.duties {
+            let key = get_record_key(record);
+            let is_on_site = scope == Some(Scope::Mesh) && !record.is_remote;
+            let origin = Origin { is_on_site, is_live: !presence.is_complete };
+            let was_on_site = self.duties.table.is_on_site(key);
+            if self.merge_duty(now, record, origin, false) {
+                if record.duty.is_off {
+                    self.exchange_duties(now, key.0);
+                }
+                if was_on_site && scope == Some(Scope::Remote) {
+                    self.announce_duty(now, key, Scope::Mesh);
+                }
+            }
+            let register = self.duties.table.build_record(now, key);
+            reply
+                .duties
+                .extend(register.filter(|own| own.duty > record.duty && !record.duty.is_off));
+        }
+        if !reply.duties.is_empty() {
+            self.send_to_peer(node, TrunkMessage::Presence(reply));
+        }
+        self.adopt_loss_ages(now, presence);
+    }
+
+    /// The ages name no headset, so they count for users who have one.
+    fn adopt_loss_ages(&mut self, now: LocalTime, presence: &Presence) {
+        let Some(snapshot) = self.snapshot.clone() else { return };
+        for (user, age_ms) in &presence.loss_ages_ms {
+            let Some(user) = snapshot.users.get(&UserId(*user)) else { continue };
+            if let [headset] = Vec::from_iter(snapshot.iter_headsets(user))[..] {
+                let record =
+                    create_record((user.id, get_device_tag(user, headset)), Duty::default());
+                let record = DutyRecord { silence_s: age_ms / 1000, ..record };
+                self.merge_duty(now, &record, Origin { is_on_site: true, is_live: false }, false);
             }
         }
     }
@@ -155,7 +197,7 @@ impl Coordinator {
         is_changed
     }
 
-    fn mark_lifts_dirty(&mut self, user: UserId) {
+    pub(super) fn mark_lifts_dirty(&mut self, user: UserId) {
         let Some(snapshot) = &self.snapshot else { return };
         let Some(user) = snapshot.users.get(&user) else { return };
         for channel in snapshot.iter_user_channels(user).filter(|channel| channel.safety_critical) {
@@ -171,7 +213,7 @@ impl Coordinator {
             let users = table.update_recency(now, is_reachable);
             self.duties.table = table;
             users.into_iter().for_each(|user| self.mark_lifts_dirty(user));
-            self.correct_assumed_duties(now);
+            self.correct_duties(now);
         }
         if let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.lifecycle.is_current())
             && now >= self.duties.prune_at
@@ -192,9 +234,16 @@ impl Coordinator {
         }
     }
 
-    /// A headset that states no duty may have closed only one of its sessions.
-    fn correct_assumed_duties(&mut self, now: LocalTime) {
+    /// Corrects what a reachable session contradicts: a stated duty is behind its register, or a
+    /// headset that states none has closed only one of its sessions.
+    fn correct_duties(&mut self, now: LocalTime) {
         for connection in self.sessions.collect_connections() {
+            if let Some((user, stated)) = self.sessions.by_connection[&connection].duty.merged
+                && self.find_session_key(connection).and_then(|key| self.duties.table.get_duty(key))
+                    > Some(stated)
+            {
+                self.exchange_duties(now, user);
+            }
             let key = (self.is_reachable_without_duty(connection))
                 .then(|| self.find_session_key(connection))
                 .flatten()

@@ -101,6 +101,10 @@ impl DutyTable {
         self.registers.get(&key).map_or(Recency::Expired, |register| register.get_recency(now))
     }
 
+    pub fn is_on_site(&self, key: HeadsetKey) -> bool {
+        self.registers.get(&key).is_some_and(|register| register.is_on_site)
+    }
+
     pub fn has_headset_on_duty(&self, user: UserId) -> bool {
         self.registers.range((user, 0)..=(user, u8::MAX)).any(|(_, register)| !register.duty.is_off)
     }

@@ -41,7 +41,7 @@ fn is_return(old: &[ListedHeadset], new: &[ListedHeadset]) -> bool {
         && old.iter().zip(new).all(|(old, new)| {
             old.device_tag == new.device_tag
                 && old.availability <= new.availability
-                && old.is_on_duty() <= new.is_on_duty()
+                && old.is_on_duty() == new.is_on_duty()
         })
 }
 

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Coordinator;
-use super::duty_table::{HeadsetKey, Origin};
+use super::duty_table::HeadsetKey;
 use super::peers::{Peers, Scope};
 use super::sessions::AttachedSession;
 use super::timers::Timer;
@@ -231,6 +231,7 @@ impl Coordinator {
         node: NodeId,
         presence: &Presence,
     ) {
+        self.merge_peer_duties(now, node, presence);
         let had_presence = self.peers.by_node.get(&node).is_some_and(|peer| peer.has_presence);
         if presence.is_complete {
             self.clear_peer_presence(now, node);
@@ -244,8 +245,6 @@ impl Coordinator {
         }
         if peer.has_presence {
             let is_on_site = peer.scope == Some(Scope::Mesh);
-            let origin = Origin { is_on_site, is_live: !presence.is_complete };
-            self.merge_peer_duties(now, &presence.duties, origin);
             for (user, availability) in presence.iter_users() {
                 let state = availability.zip(Some(collect_headsets(presence, user)));
                 if !presence.has_duties {

@@ -200,7 +200,9 @@ impl Coordinator {
             let has_newer_lineage = has_newer_lineage(session, snapshot);
             let addressees = alert_senders.filter(|senders| !senders.contains(&session.user));
             let extent = lift.map(|lift| {
+                // A relay that is behind does not know who may speak.
                 let is_reduced = is_over_limit
+                    && session.state.applied <= Some(snapshot.revision)
                     && session.accepts_member_list
                     && lift.get_speak_right(session.user).is_none();
                 if is_reduced { Extent::Speakers } else { Extent::All }

@@ -465,6 +465,10 @@ impl Coordinator {
         {
             self.update_local_presence(now, user);
         }
+        let revision = self.snapshot.as_ref().map(|snapshot| snapshot.revision);
+        if state.is_primary && state.applied > revision.max(previous.applied) {
+            self.mark_lifts_dirty(user);
+        }
         if state != previous {
             self.report_session(now, subject, headset);
         }

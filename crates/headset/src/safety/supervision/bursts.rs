@@ -51,6 +51,8 @@ struct Burst {
     audible_at: Option<LocalTime>,
     /// It is not known to have ended by the talker's choice.
     is_open: bool,
+    /// Its talker has been known as on duty. A starting headset's frames may precede that.
+    was_on_duty: bool,
     cut: Option<(CutKind, LocalTime)>,
 }
 
@@ -109,12 +111,15 @@ impl Bursts {
         });
         if is_supervised {
             let key = (route.channel, route.talker, stream.get_device_tag());
-            let (audible_at, cut) = (self.by_headset.remove(&key))
-                .map_or((None, None), |burst| (burst.audible_at, burst.cut));
+            let previous = self.by_headset.remove(&key).filter(|burst| burst.stream == stream);
+            let (audible_at, was_on_duty, cut) = previous.map_or((None, false, None), |burst| {
+                (burst.audible_at, burst.was_on_duty, burst.cut)
+            });
             let audible_at =
                 (stamp.level != SpeechLevel::SILENT).then_some(played_at).or(audible_at);
             let is_open = !stamp.is_last;
-            let burst = Burst { stream, route, sequence, played_at, audible_at, is_open, cut };
+            let burst =
+                Burst { stream, route, sequence, played_at, audible_at, is_open, was_on_duty, cut };
             self.by_headset.insert(key, burst);
         }
     }
@@ -200,11 +205,14 @@ impl Bursts {
             let Some(talker) = get_talker(channel, user, device_tag) else {
                 return now < burst.get_end_time();
             };
+            burst.was_on_duty |= !talker.is_off;
             if burst.is_unfinished() {
                 let has_stopped =
                     talker.is_over_limit && now >= burst.get_end_time().max(alarms_from);
                 burst.cut = match talker.may_speak {
-                    _ if talker.is_off || has_stopped => Some((CutKind::Talker, now)),
+                    _ if talker.is_off && burst.was_on_duty || has_stopped => {
+                        Some((CutKind::Talker, now))
+                    }
                     false => Some((CutKind::Right, now)),
                     true => None,
                 };

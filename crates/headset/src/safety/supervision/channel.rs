@@ -118,14 +118,15 @@ impl SupervisedChannel {
             for headset in &listed.headsets {
                 let start = listed_keys.len();
                 if headset.device_tag.is_none() {
-                    listed_keys.extend(self.iter_user_members(user).map(|(key, _)| key));
+                    let keys = self.iter_user_members(user).map(|(key, _)| key);
+                    listed_keys.extend(keys.filter(|key| self.members[key].0.is_known));
                 }
                 if listed_keys.len() == start {
                     listed_keys.push((user, headset.device_tag.map(|tag| tag as u8)));
                 }
                 for (_, device_tag) in &listed_keys[start..] {
                     let member = self.get_member(user, *device_tag);
-                    member.apply_listing(*headset, listed.is_browser);
+                    member.apply_listing(now, *headset, listed.is_browser);
                     member.is_listed |= is_newest;
                 }
             }
@@ -401,8 +402,8 @@ impl SupervisedChannel {
     ) -> impl Iterator<Item = MemberRecord> + Clone {
         let stores_all = self.sends_records() && !is_powering_off;
         let members = self.members.iter().filter(move |(_, (_, alarm))| {
-            alarm.assessment.is_some()
-                && (stores_all || alarm.is_sounding || alarm.acknowledgement.is_some())
+            (alarm.assessment)
+                .is_some_and(|state| stores_all || !matches!(state.evidence, Evidence::Fresh(_)))
         });
         members.map(move |(key, entry)| MemberRecord::new(id, *key, entry))
     }

@@ -1,6 +1,8 @@
 //! What this headset has been told of one other headset of a safety-critical channel. Each source
 //! has its own field, and none decides anything: `rule` does.
 
+use std::time::Duration;
+
 use quayvox_protocol::access::{Duty, ListedHeadset, Recency};
 use quayvox_protocol::datagram::{ECHO_TIMEOUT, MemberRole, Stamp, SupervisionRecord};
 use quayvox_protocol::time::LocalTime;
@@ -9,6 +11,9 @@ use quayvox_routing::{Route, UserId};
 
 use super::contact::Contact;
 use super::frame_window::precedes_frame;
+
+/// No record or list that a later duty has overtaken shows the headset as running for this long.
+const MAX_OVERTAKING_TIME: Duration = Duration::from_millis(2500);
 
 /// A user, and the device tag of one headset. A relay of release 0.2.1 omits the tag.
 pub(super) type MemberKey = (UserId, Option<u8>);
@@ -28,6 +33,7 @@ pub(super) struct Selection {
 pub(super) struct Member {
     /// The greatest that a relay or a record has stated.
     pub duty: Duty,
+    duty_received_at: Option<LocalTime>,
     /// Whether a later source that has no `Duty` showed the headset as off.
     unnumbered_is_off: Option<bool>,
     /// A relay has called it recent, or it was heard. It then stays expected, however long it is silent.
@@ -56,18 +62,24 @@ impl Member {
         self.listing.is_some_and(|listing| listing.recency() == Recency::Replaced)
     }
 
-    fn merge_duty(&mut self, duty: Duty) {
-        if duty > self.duty {
-            (self.duty, self.unnumbered_is_off) = (duty, None);
+    /// `is_running` is whether the source has just heard the headset. If that has a lesser duty long
+    /// after this one, it has lost its stored run, and no relay remembers that run either.
+    fn merge_duty(&mut self, now: LocalTime, duty: Duty, is_running: bool) {
+        let is_reset = is_running
+            && !duty.is_off
+            && self.duty_received_at.is_none_or(|time| now - time > MAX_OVERTAKING_TIME);
+        if duty > self.duty || duty < self.duty && is_reset {
+            (self.duty, self.duty_received_at, self.unnumbered_is_off) = (duty, Some(now), None);
         }
     }
 
-    pub fn apply_listing(&mut self, listing: ListedHeadset, is_browser: bool) {
+    pub fn apply_listing(&mut self, now: LocalTime, listing: ListedHeadset, is_browser: bool) {
         let is_reachable = listing.availability() > Availability::Unreachable;
         let has_returned = is_reachable
             && self.listing.is_some_and(|old| old.availability() == Availability::Unreachable);
         match listing.duty {
-            Some(duty) => self.merge_duty(duty),
+            _ if self.listing == Some(listing) => {}
+            Some(duty) => self.merge_duty(now, duty, is_reachable),
             None if has_returned => self.unnumbered_is_off = Some(false),
             None => {}
         }
@@ -88,7 +100,7 @@ impl Member {
     pub fn apply_record(&mut self, now: LocalTime, record: &SupervisionRecord) {
         let is_off = record.role == MemberRole::Departed;
         match record.run {
-            Some(run) => self.merge_duty(Duty { run, is_off }),
+            Some(run) => self.merge_duty(now, Duty { run, is_off }, true),
             None => self.unnumbered_is_off = Some(is_off),
         }
         self.is_known = true;

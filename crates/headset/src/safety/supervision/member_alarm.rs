@@ -24,6 +24,10 @@ pub(super) struct MemberAlarm {
     selection: Option<Selection>,
     pub acknowledgement: Option<Acknowledgement>,
     pub is_sounding: bool,
+    /// It has sounded, and neither the path nor the wearer has ended it.
+    pub is_unanswered: bool,
+    /// The headset was replaced while the wearer had no speak right, and no unanswered alarm for it.
+    is_retired: bool,
     pub is_contact_reported: bool,
 }
 
@@ -41,13 +45,18 @@ impl MemberAlarm {
         user: UserId,
         member: &Member,
     ) -> Option<PlannedEnd> {
-        if self.acknowledgement.take_if(|covered| covered.run < member.duty.run).is_some() {
+        let is_outdated = |covered: &mut Acknowledgement| {
+            covered.run != member.duty.run || !observer.is_member(user, member)
+        };
+        if self.acknowledgement.take_if(is_outdated).is_some() {
             self.expected_since = None;
         }
         let expected_since = self.expected_since.unwrap_or(observer.now);
-        // Only the wearer ends an alarm that sounds for a replaced headset.
-        let is_retired =
-            member.is_replaced() && !self.is_sounding && !member.contact.is_online(observer.now);
+        let has_speak_right = observer.slice.get_speak_right(observer.view.user.id).is_some();
+        self.is_retired = member.is_replaced()
+            && !member.contact.is_online(observer.now)
+            && (self.is_retired || !(has_speak_right || self.is_unanswered));
+        let is_retired = self.is_retired;
         let assessment =
             observer.assess_member(user, member, expected_since).filter(|_| !is_retired);
         self.expected_since = assessment.map(|_| expected_since);
@@ -55,7 +64,9 @@ impl MemberAlarm {
         let previous_selection = std::mem::replace(&mut self.selection, member.selection);
         let was_acknowledged = self.acknowledgement.is_some();
         match (assessment.map(|assessment| assessment.evidence), &mut self.acknowledgement) {
-            (Some(Evidence::Fresh(_)), _) => self.acknowledgement = None,
+            (Some(Evidence::Fresh(_)), _) => {
+                (self.acknowledgement, self.is_unanswered) = (None, false)
+            }
             (Some(Evidence::Failed(cause)), Some(covered)) if cause < covered.cause => {
                 covered.cause = cause
             }
@@ -98,6 +109,7 @@ impl MemberAlarm {
             Evidence::Failed(cause) => {
                 let is_covered = self.acknowledgement.is_some_and(|covered| covered.cause >= cause);
                 self.is_sounding = !is_covered && (self.is_sounding || now >= start);
+                self.is_unanswered |= self.is_sounding;
                 (!is_covered).then_some(now)?
             }
         };
@@ -106,6 +118,7 @@ impl MemberAlarm {
 
     pub fn acknowledge(&mut self, member: &Member) {
         if std::mem::take(&mut self.is_sounding) {
+            self.is_unanswered = false;
             let cause = match self.assessment.map(|assessment| assessment.evidence) {
                 Some(Evidence::Failed(cause)) => cause,
                 _ => Cause::Path,

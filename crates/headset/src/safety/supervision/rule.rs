@@ -13,6 +13,9 @@ use super::member::Member;
 /// The view and the member list of one change arrive within this time of each other.
 pub(super) const CHANGE_DELAY: Duration = Duration::from_millis(500);
 
+/// Over the headset limit, the time for a relay to hear a headset that has come on duty.
+const PRESENCE_DELAY: Duration = Duration::from_millis(1500);
+
 /// Why a path has failed. An acknowledgement also covers the lesser causes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
 pub(super) enum Cause {
@@ -34,7 +37,7 @@ pub(super) enum Evidence {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
     Listener,
-    /// Has a speak right and another talk channel, and may return unnoticed while it is cut off.
+    /// Has a speak right and another talk channel or none, and may return unnoticed while it is cut off.
     Elsewhere,
     /// In a private call, whose end returns its talk button to this channel.
     InCall,
@@ -106,13 +109,13 @@ impl Observer<'_> {
     /// Whoever has a speak right is a speaker, unless this run has said otherwise under that right.
     fn find_role(&self, user: UserId, member: &Member) -> Role {
         let selection = member.selection.filter(|selection| {
-            selection.run >= member.duty.run
+            selection.run == member.duty.run
                 && !matches!(self.view.check_gate(&selection.route), Verdict::Deny(_))
         });
         match selection.map(|selection| (selection.role, selection.is_diverted)) {
             Some((_, true)) => Role::InCall,
             Some((MemberRole::Speaker, _)) => Role::Speaker,
-            Some((MemberRole::OtherChannelSelected, _)) => Role::Elsewhere,
+            Some((MemberRole::OtherChannelSelected | MemberRole::Listener, _)) => Role::Elsewhere,
             None if self.may_speak(user) && (!member.is_browser || self.echoes_since.is_none()) => {
                 Role::Speaker
             }
@@ -130,7 +133,8 @@ impl Observer<'_> {
         };
         let echo_deadline = contact.confirmed_at.map(|time| time + ECHO_TIMEOUT);
         let awaited_since = self.echoes_since.filter(|_| is_reachable).unwrap_or(expected_since);
-        let awaited_until = awaited_since.max(expected_since) + ECHO_TIMEOUT;
+        let awaited_until = awaited_since.max(expected_since)
+            + self.echoes_since.map_or(PRESENCE_DELAY, |_| ECHO_TIMEOUT);
         match availability {
             Availability::Unreachable if has_device_fault => Evidence::Failed(Cause::Path),
             Availability::EarpieceLost if has_device_fault => Evidence::Failed(Cause::Earpiece),

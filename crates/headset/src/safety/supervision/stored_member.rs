@@ -29,6 +29,8 @@ pub(crate) struct MemberRecord {
     /// Only of a speaker or a lost member: any other may select the channel during the restart.
     #[prost(message, optional, tag = 10)]
     selection: Option<SelectionRecord>,
+    #[prost(bool, tag = 11)]
+    is_unanswered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -53,7 +55,7 @@ impl MemberRecord {
             .is_some_and(|assessment| !matches!(assessment.evidence, Evidence::Fresh(_)));
         let selection = member.selection.filter(|selection| {
             (is_lost || selection.role == MemberRole::Speaker)
-                && selection.run >= member.duty.run
+                && selection.run == member.duty.run
                 && !selection.is_diverted
         });
         Self {
@@ -63,6 +65,7 @@ impl MemberRecord {
             name: String::new(),
             device_tag: device_tag.map(Into::into),
             run: member.duty.run,
+            is_unanswered: alarm.is_unanswered,
             acknowledged_cause: alarm.acknowledgement.map(|covered| covered.cause.into()),
             selection: selection.map(|selection| SelectionRecord {
                 lineage: selection.route.lineage.0,
@@ -102,6 +105,7 @@ impl MemberRecord {
             is_diverted: false,
         });
         let mut alarm = MemberAlarm::default();
+        alarm.is_unanswered = self.is_unanswered;
         alarm.acknowledgement = self
             .acknowledged_cause
             .map(|_| Acknowledgement { run, cause: self.acknowledged_cause() });

@@ -420,3 +420,32 @@ fn a_listener_is_warned_of_the_only_speaker_who_is_lost_while_only_listening() {
     testbed.advance_millis(2000);
     assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"]);
 }
+
+#[test]
+fn a_return_and_a_power_off_behind_a_partition_do_not_alarm_at_a_later_join() {
+    use quayvox_routing::{HeadsetId, SiteId};
+    let mut testbed = Testbed::start(2);
+    testbed.clients[DRIVER] = testbed.create_client(DRIVER, HeadsetId(1), SiteId(1));
+    testbed.restart_client(DRIVER);
+    testbed.advance_millis(5000);
+    testbed.set_link_state(DRIVER, LinkState::Down);
+    testbed.advance_millis(4000);
+    testbed.is_partitioned = true;
+    // This ends the connections between the sites, as a real partition does.
+    for index in [2, 3] {
+        testbed.kill_relay(index);
+        testbed.start_relay_on_disk(index, testbed.relay_disks[index].clone());
+    }
+    testbed.advance_millis(30_000);
+    testbed.restart_client(DRIVER);
+    testbed.advance_millis(5000);
+    power_off(&mut testbed, DRIVER);
+    testbed.advance_millis(1000);
+    testbed.is_partitioned = false;
+    testbed.advance_millis(15_000);
+    assert_eq!(testbed.get_alarms(SIGNALLER), []);
+    testbed
+        .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
+    testbed.advance_millis(4000);
+    assert_eq!(testbed.get_alarms(SIGNALLER), []);
+}

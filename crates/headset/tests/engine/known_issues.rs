@@ -68,39 +68,6 @@ fn a_reassigned_badge_locks_an_offline_device() {
 
 #[test]
 #[should_panic(expected = "known issue:")]
-fn a_return_and_a_power_off_behind_a_partition_do_not_alarm_at_a_later_join() {
-    use quayvox_routing::{HeadsetId, SiteId};
-    let mut testbed = Testbed::start(2);
-    testbed.clients[LISTENER] = testbed.create_client(LISTENER, HeadsetId(1), SiteId(1));
-    testbed.restart_client(LISTENER);
-    testbed.advance_millis(5000);
-    testbed.set_link_state(LISTENER, LinkState::Down);
-    testbed.advance_millis(4000);
-    testbed.is_partitioned = true;
-    // This ends the connections between the sites, as a real partition does.
-    for index in [2, 3] {
-        testbed.kill_relay(index);
-        testbed.start_relay_on_disk(index, testbed.relay_disks[index].clone());
-    }
-    testbed.advance_millis(30_000);
-    testbed.restart_client(LISTENER);
-    testbed.advance_millis(5000);
-    for relay_index in [2, 3] {
-        testbed.set_link_state(LISTENER, LinkState::Up);
-        testbed.close_one_session(LISTENER, relay_index);
-    }
-    testbed.advance_millis(1000);
-    testbed.is_partitioned = false;
-    testbed.advance_millis(15_000);
-    assert_eq!(testbed.get_alarms(TALKER), []);
-    testbed
-        .apply_change(["user-0", "user-1"].map(|user| Operation::move_user(user, "crew", "crane")));
-    testbed.advance_millis(4000);
-    assert!(testbed.get_alarms(TALKER).is_empty(), "known issue: the joiner has a false alarm");
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
 fn a_listener_that_missed_a_move_hears_its_talker_without_a_majority() {
     let mut testbed = Testbed::start(3);
     let old_disk = testbed.relay_disks[0].clone();

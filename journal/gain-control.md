@@ -54,10 +54,15 @@ Word errors in 1,890 words, four microphones, on the tuning material, offline:
 
 The last two do not differ significantly. A peak share of 30% missed horn blasts in strong gusts, hence 20%.
 
+With the final constants the figure is 12.1%.
+
+A test by someone else found that the detector's misses in gusts now cost speech: at -38 dBFS and a mean SNR of 0 dB, 9 of 20 first words were lowered; at 5 dB, 2; at 10 dB, none.
+So the level is compared after a quiet wearer's gain, and a safety-critical channel is never lowered. Four open microphones there have the 15.7% above.
+
 A siren that fades in is still lowered for the 60 ms in which it is within 2 dB of the noise. A faster tone detector did not change that, and halved the
 time for which wind was lowered. The check therefore starts at 3 dB above the noise.
 
 ## On other material
 
 `tools/measure_intelligibility.py` has other recordings, voices, machines and seeds, and runs real headsets. `docs/results.md` has its figures.
-Its sentences are easier, and its machinery is harsher for the old gain control: 0.2.1 had 83.6% word errors with four microphones, and 2.2% with one.
+On it, 0.2.1 had 83.6% word errors with four microphones, and 2.2% with one.

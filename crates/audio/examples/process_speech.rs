@@ -125,7 +125,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 (VoiceDetector::default(), IdleAttenuator::default());
             for frame in frames {
                 let is_speech = detector.process_frame(frame);
-                let is_idle = attenuator.detect_idle_frame(frame, &detector);
+                let is_idle = attenuator.detect_idle_frame(measure_rms(frame), &detector);
                 frame.fill(f32::from(is_speech) - f32::from(is_idle));
             }
         }

@@ -130,6 +130,10 @@ impl Default for GainControl {
 }
 
 impl GainControl {
+    pub fn get_gain(&self) -> f32 {
+        self.gain
+    }
+
     /// Declares that the wearer has pressed the talk button.
     pub fn expect_wearer(&mut self) {
         self.remaining_press_segments = PRESS_SEGMENT_COUNT;

@@ -2,7 +2,7 @@
 //! them. See `journal/gain-control.md`.
 
 use crate::ramp::get_ramp_gain;
-use crate::{FrameSamples, VoiceDetector, measure_rms};
+use crate::{FrameSamples, VoiceDetector};
 
 /// -18 dB.
 const IDLE_GAIN: f32 = 0.125;
@@ -18,10 +18,11 @@ pub struct IdleAttenuator {
 }
 
 impl IdleAttenuator {
-    /// Returns whether `samples`, which `detector` has just processed, hold nothing but background
-    /// noise. A steady siren or horn becomes part of the detector's noise, so tones are excluded here.
-    pub fn detect_idle_frame(&mut self, samples: &FrameSamples, detector: &VoiceDetector) -> bool {
-        self.remaining_hold_frames = if detector.is_tonal() || measure_rms(samples) > MAX_IDLE_RMS {
+    /// Returns whether the frame that `detector` has just processed holds only background noise. `rms`
+    /// includes the gain of a quiet wearer. A steady siren becomes part of the detector's noise, so
+    /// tones are excluded here.
+    pub fn detect_idle_frame(&mut self, rms: f32, detector: &VoiceDetector) -> bool {
+        self.remaining_hold_frames = if detector.is_tonal() || rms > MAX_IDLE_RMS {
             HOLD_FRAME_COUNT
         } else {
             self.remaining_hold_frames.saturating_sub(1)

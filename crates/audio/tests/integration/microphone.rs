@@ -215,7 +215,7 @@ fn find_idle_frames(samples: &[f32]) -> Vec<bool> {
     let (mut detector, mut attenuator) = (VoiceDetector::default(), IdleAttenuator::default());
     let flags = samples.as_chunks().0.iter().map(|frame| {
         detector.process_frame(frame);
-        attenuator.detect_idle_frame(frame, &detector)
+        attenuator.detect_idle_frame(measure_rms(frame), &detector)
     });
     flags.collect()
 }

@@ -118,7 +118,11 @@ impl BurstSender {
                 frame = PcmFrame::create_silence(frame.captured_at);
             }
             context.uplink.level = frame.level;
-            let may_lower = burst.trigger == Trigger::HandsFree && context.is_playing_speech;
+            // In gusts the detector can miss a first word, which on a lift may be "Stop".
+            let channel = context.routes.and_then(|view| view.get_channel(burst.route.channel));
+            let may_lower = burst.trigger == Trigger::HandsFree
+                && context.is_playing_speech
+                && channel.is_some_and(|channel| !channel.safety_critical);
             let payload = self.get_microphone().encode_frame(&mut frame, may_lower);
             self.send_frame(frame.captured_at, payload, is_last, context);
         }

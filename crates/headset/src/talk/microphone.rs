@@ -121,9 +121,10 @@ impl Microphone {
     pub fn detect_voice(&mut self, frame: &mut PcmFrame) -> bool {
         let is_speech = self.voice_detector.process_frame(&frame.samples);
         frame.speech_score = self.voice_detector.get_score();
-        frame.level = SpeechLevel::new(20.0 * measure_rms(&frame.samples).log10(), is_speech);
-        frame.is_idle =
-            self.idle_attenuator.detect_idle_frame(&frame.samples, &self.voice_detector);
+        let rms = measure_rms(&frame.samples);
+        let gain = self.gain_control.as_ref().map_or(1.0, GainControl::get_gain).max(1.0);
+        frame.level = SpeechLevel::new(20.0 * rms.log10(), is_speech);
+        frame.is_idle = self.idle_attenuator.detect_idle_frame(gain * rms, &self.voice_detector);
         is_speech
     }
 

@@ -154,7 +154,7 @@ fn a_priority_talker_is_mixed_beyond_the_limit_of_16_talkers() {
 }
 
 #[test]
-fn an_idle_open_microphone_is_lowered_during_speech_and_push_to_talk_is_not() {
+fn an_idle_open_microphone_is_lowered_during_speech_except_on_a_lift_and_push_to_talk_is_not() {
     let (cluster, [anna, ben]) = start_crew(1, ["anna", "ben"]);
     run_ctl(&cluster, "channel add yard");
     run_ctl(&cluster, "join anna yard --listen-only");
@@ -174,6 +174,10 @@ fn an_idle_open_microphone_is_lowered_during_speech_and_push_to_talk_is_not() {
     wait_for_level(-46.0..-37.0);
     let _talker =
         HeadsetProcess::start(&cluster.add_member("carl", "yard"), speech_path, "--talk open");
+    wait_for_level(-64.0..-55.0);
+    run_ctl(&cluster, "channel update crew --safety-critical true");
+    wait_for_level(-46.0..-37.0);
+    run_ctl(&cluster, "channel update crew --safety-critical false --confirm");
     wait_for_level(-64.0..-55.0);
     idle_headset.send_command("mode ptt");
     idle_headset.send_command("press");

@@ -449,3 +449,18 @@ fn a_return_and_a_power_off_behind_a_partition_do_not_alarm_at_a_later_join() {
     testbed.advance_millis(4000);
     assert_eq!(testbed.get_alarms(SIGNALLER), []);
 }
+
+#[test]
+fn a_relay_that_starts_on_an_old_disk_does_not_renew_a_loss() {
+    let mut testbed = start_lift(3, 0);
+    testbed.advance_millis(2000);
+    let old_disk = testbed.relay_disks[0].clone();
+    testbed.set_link_state(THIRD, LinkState::Down);
+    testbed.advance_millis(290_000);
+    testbed.kill_relay(0);
+    testbed.start_relay_on_disk(0, old_disk);
+    testbed.advance_millis(20_000);
+    testbed.apply_change([move_to_crane(THIRD)]);
+    testbed.advance_millis(3000);
+    assert_eq!([SIGNALLER, DRIVER].map(|index| testbed.get_alarms(index)), [[], []]);
+}

@@ -162,6 +162,9 @@ pub struct DutyRecord {
     /// The headset has stated `duty` at another site than the sender's.
     #[prost(bool, tag = "6")]
     pub is_remote: bool,
+    /// `silence_s` is from a disk, and lacks the time since that write.
+    #[prost(bool, tag = "7")]
+    pub is_restored: bool,
 }
 
 impl Presence {

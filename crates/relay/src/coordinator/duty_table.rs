@@ -40,6 +40,8 @@ struct Register {
     first_expires_at: Option<LocalTime>,
     recency: Recency,
     is_on_site: bool,
+    /// See `DutyRecord::is_restored`.
+    is_restored: bool,
 }
 
 #[derive(Message)]
@@ -65,14 +67,15 @@ pub(super) fn get_record_key(record: &DutyRecord) -> HeadsetKey {
 }
 
 impl DutyTable {
-    /// The relay's downtime does not count as silence. A damaged shard is left to the peers.
+    /// The time since the write does not count as silence. A damaged shard is left to the peers.
     pub fn load(now: LocalTime, entries: &Entries) -> Self {
         let mut table = Self::default();
         let shards = entries.range(KEY_PREFIX.to_vec()..);
         for (_, encoded) in shards.take_while(|(key, _)| key.starts_with(KEY_PREFIX)) {
             match Shard::decode(&**encoded) {
                 Ok(shard) => shard.records.iter().for_each(|record| {
-                    table.merge_record(now, record, Origin { is_on_site: true, is_live: false });
+                    let record = DutyRecord { is_restored: true, ..*record };
+                    table.merge_record(now, &record, Origin { is_on_site: true, is_live: false });
                 }),
                 Err(error) => tracing::error!(%error, "ignoring stored duties"),
             }
@@ -127,6 +130,7 @@ impl DutyTable {
             first_expires_at: None,
             recency: if record.is_replaced { Recency::Replaced } else { Recency::Recent },
             is_on_site: origin.is_on_site,
+            is_restored: record.is_restored,
         };
         let known = self.registers.get(&key).copied();
         match known {
@@ -139,7 +143,11 @@ impl DutyTable {
                 {
                     merged.recency = Recency::Replaced;
                 }
-                merged.expires_at = merged.expires_at.max(known.expires_at);
+                // A relay that has kept running knows the time better than a disk.
+                if (!known.is_restored, known.expires_at) > (!merged.is_restored, merged.expires_at)
+                {
+                    (merged.expires_at, merged.is_restored) = (known.expires_at, known.is_restored);
+                }
             }
             Some(known) if merged.duty.is_off || !known.duty.is_off => {
                 merged.first_expires_at = known.first_expires_at;
@@ -159,7 +167,7 @@ impl DutyTable {
     /// Notes that a relay could reach the headset until `now`.
     pub fn record_contact(&mut self, now: LocalTime, key: HeadsetKey) {
         if let Some(register) = self.registers.get_mut(&key) {
-            register.expires_at = now + LOST_CONTACT_LIFETIME;
+            (register.expires_at, register.is_restored) = (now + LOST_CONTACT_LIFETIME, false);
             if register.set_recency(Recency::Recent) && register.is_on_site {
                 self.unwritten_shards.insert(key.0.0 / USERS_PER_SHARD);
             }
@@ -176,7 +184,7 @@ impl DutyTable {
         let (mut silent_keys, mut users) = (Vec::new(), Vec::new());
         for (key, register) in self.registers.iter_mut().filter(|(_, entry)| !entry.duty.is_off) {
             if is_reachable(*key) {
-                register.expires_at = now + LOST_CONTACT_LIFETIME;
+                (register.expires_at, register.is_restored) = (now + LOST_CONTACT_LIFETIME, false);
                 users.extend(register.set_recency(Recency::Recent).then_some(key.0));
             } else if register.recency != Recency::Replaced {
                 silent_keys.push(*key);
@@ -228,6 +236,7 @@ impl Register {
             silence_s: LOST_CONTACT_LIFETIME.saturating_sub(self.expires_at - now).as_secs() as u32,
             is_replaced: self.recency == Recency::Replaced,
             is_remote: !self.is_on_site,
+            is_restored: self.is_restored,
             ..create_record(key, self.duty)
         }
     }

@@ -11,5 +11,4 @@ it.
 **Alternatives.** A new relay could add the echo on the trunk, but at a mixed site the old relay gets the headset's own copy
 first.
 
-**Test.** `a_listening_browser_needs_the_speakers_records_but_no_echo` in
-`crates/headset/src/safety/supervision/browser_tests.rs`.
+Both went with the support for relays of 0.2.0.

@@ -10,5 +10,5 @@
 
 **Cost and limits.** The false alarm remains if each close is lost. A loss within 3 s after a change of relays or devices does not alarm at a join.
 
-**Tests.** `an_exit_whose_close_reaches_one_relay_does_not_alarm_at_a_later_join` in `crates/headset/tests/engine/supervision.rs`.
+**Tests.** `an_exit_that_reaches_one_relay_does_not_alarm_at_a_later_join` in `crates/headset/tests/engine/duty.rs`.
 `a_power_off_outside_a_lift_whose_closes_are_all_lost_does_not_alarm_at_a_join` is an expected failure.

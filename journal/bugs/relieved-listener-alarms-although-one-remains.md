@@ -7,6 +7,6 @@
 - **Failed attempts:** None.
 - **Cost:** One optional field.
 - **Browsers:** At first none counted. One that has selected the channel now does. Any other is not supervised, so nobody would be warned
-  if it failed. See `crates/headset/src/safety/supervision/browser_tests.rs`.
+  if it failed. See `crates/headset/src/safety/supervision/tests.rs`.
 - **Test:** `crates/headset/tests/engine/supervision.rs`:
   `a_remaining_listener_prevents_the_alarm_of_a_removed_one_unless_its_earpiece_is_lost`.

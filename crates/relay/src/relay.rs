@@ -89,6 +89,11 @@ impl Timed for Relay {
             forwarder.handle_timeout(now);
         }
         self.exchange_values(now);
+        // A worker's event may have made a timer of the coordinator due.
+        while self.coordinator.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.coordinator.handle_timeout(now);
+            self.exchange_values(now);
+        }
     }
 
     fn poll_timeout(&self) -> Option<LocalTime> {

@@ -464,3 +464,18 @@ fn a_relay_that_starts_on_an_old_disk_does_not_renew_a_loss() {
     testbed.advance_millis(3000);
     assert_eq!([SIGNALLER, DRIVER].map(|index| testbed.get_alarms(index)), [[], []]);
 }
+
+#[test]
+fn an_acknowledgement_under_the_link_alarm_lasts_until_the_link_returns() {
+    let mut testbed = start_lift(2, 0);
+    for index in [DRIVER, SIGNALLER] {
+        testbed.set_link_state(index, LinkState::Down);
+        testbed.advance_millis(3000);
+    }
+    testbed.clients[SIGNALLER].engine.acknowledge_alarms();
+    testbed.advance_millis(1000);
+    assert_eq!(testbed.get_alarms(SIGNALLER), [Cue::LinkLost]);
+    testbed.set_link_state(SIGNALLER, LinkState::Up);
+    testbed.advance_millis(5000);
+    assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
+}

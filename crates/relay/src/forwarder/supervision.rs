@@ -238,3 +238,37 @@ impl SupervisionTable {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quayvox_protocol::datagram::StreamId;
+    use quayvox_routing::operation::{AddChannel, PutBrowserUser};
+    use quayvox_routing::{Change, Lineage, Operation, Route};
+
+    use super::*;
+
+    #[test]
+    fn a_listening_browser_gets_the_speakers_records_with_an_echo_and_no_one_gets_its_own() {
+        let change = Change::from_iter([
+            AddChannel { name: "crane".into(), safety_critical: true, ..Default::default() }.into(),
+            Operation::add_user("signaller"),
+            PutBrowserUser { name: "console".into(), sites: Vec::new() }.into(),
+            Operation::join_channel("signaller", "crane", false),
+            Operation::join_channel("console", "crane", true),
+        ]);
+        let snapshot = Snapshot::new(Lineage(1)).apply_change(&change).unwrap().snapshot;
+        let [signaller, browser] = [1, 2].map(|id| SupervisionRecord {
+            route: Route { talker: UserId(id), channel: ChannelId(1), ..Route::default() },
+            stream: StreamId(id),
+            timestamp_millis: 700,
+            ..SupervisionRecord::default()
+        });
+        let (mut table, now) = (SupervisionTable::default(), LocalTime::MIN_START);
+        let results = [signaller, browser]
+            .map(|record| table.insert_record(now, &record, Paths::all(), &snapshot));
+        assert_eq!(results, [Ok(false), Err(DropReason::NotRouted)]);
+        table.queue_replies(now + Duration::from_millis(200), 0, &browser, &snapshot);
+        let echoes = [(browser.stream, Echo::Timestamp(500))].into_iter().collect();
+        assert_eq!(table.replies[0], [SupervisionRecord { echoes, ..signaller }]);
+    }
+}

@@ -374,9 +374,9 @@ impl SupervisedChannel {
     }
 
     /// `is_sounding` is whether the alarm names a user, by either rule.
-    pub fn acknowledge_alarms(&mut self, is_sounding: impl Fn(UserId) -> bool) {
+    pub fn acknowledge_alarms(&mut self, is_link_up: bool, is_sounding: impl Fn(UserId) -> bool) {
         self.departures.retain(|user, _| !is_sounding(*user));
-        self.members.values_mut().for_each(|(member, alarm)| alarm.acknowledge(member));
+        self.members.values_mut().for_each(|(member, alarm)| alarm.acknowledge(member, is_link_up));
         self.lost_users.clear();
         self.invalidate_alarms();
     }

@@ -116,8 +116,10 @@ impl MemberAlarm {
         (!self.is_sounding).then_some(deadline)
     }
 
-    pub fn acknowledge(&mut self, member: &Member) {
-        if std::mem::take(&mut self.is_sounding) {
+    /// Without a link, the wearer cannot see whether the member is still lost, so the alarm only
+    /// stops until the link returns.
+    pub fn acknowledge(&mut self, member: &Member, is_link_up: bool) {
+        if std::mem::take(&mut self.is_sounding) && is_link_up {
             self.is_unanswered = false;
             let cause = match self.assessment.map(|assessment| assessment.evidence) {
                 Some(Evidence::Failed(cause)) => cause,

@@ -379,7 +379,9 @@ impl Supervision {
         if !lost_members.is_empty() {
             self.bursts.acknowledge_alarms(|id, user| lost_members.contains(&(id, user)));
             for (&id, channel) in &mut self.channels {
-                channel.acknowledge_alarms(|user| lost_members.contains(&(id, user)));
+                channel.acknowledge_alarms(self.local.is_link_up, |user| {
+                    lost_members.contains(&(id, user))
+                });
             }
         }
     }

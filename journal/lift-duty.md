@@ -51,6 +51,7 @@ The long slots have a price: an alarm ends up to 1 s late, and a cut together wi
 The test on real processes that had found 13 missing alarms in 159 episodes found none, and no false one, in 598 with relay faults.
 The model in `random_lifts.rs` passed 394 of 400 seeds. Two seeds were the hole after a refused call, below. Four were alarms 1.1 s after two of three relays crashed together, which is open:
 the trunks or the headset need too long to reach the third.
+After the fixes below, 449 of 450 new seeds passed; in the other, the same double crash delayed a joiner's alarm. `limits/large-critical` is at least 99.976% on time in 20 seeds, with no false alarm.
 
 ## Wrong guesses
 
@@ -61,6 +62,7 @@ the trunks or the headset need too long to reach the third.
   headset, for which another site had counted runs. Peers now return the greater pair, and a member believes a headset that it hears.
 - "Off duty" first cut a burst as a state, not as a change. A speaker whose first frames overtook the list then alarmed 33 of 34 listeners.
 - Replacement first applied to every member, which let a restart or a mute end an alarm that no one had acknowledged.
+- An acknowledgement under the link alarm first counted as any other. The member then recovered and failed again unseen, in 1 of 360 seeds.
 - A standby that sends nothing leaves its last report to be adopted at the next failover. It now withdraws that report when it first withholds a change.
 
 ## What remains

@@ -479,3 +479,22 @@ fn an_acknowledgement_under_the_link_alarm_lasts_until_the_link_returns() {
     testbed.advance_millis(5000);
     assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
 }
+
+#[test]
+fn a_sign_out_beside_the_users_own_headset_gives_no_alarm_with_flat_lists() {
+    let mut testbed = start_lift(2, 0);
+    make_released(&mut testbed, SIGNALLER);
+    testbed.assign_badge("user-1", "badge");
+    let unit = testbed.add_pooled_device("unit");
+    testbed.clients[unit].engine.sign_in(testbed.now, "badge").unwrap();
+    testbed.advance_millis(3000);
+    testbed.is_control_up = false;
+    testbed.clients[unit].engine.sign_out(testbed.now).unwrap();
+    testbed.advance_millis(200);
+    testbed.is_control_up = true;
+    testbed.advance_millis(8000);
+    assert_eq!(count_member_cues(&testbed, SIGNALLER)[0], 0);
+    testbed.set_link_state(DRIVER, LinkState::Down);
+    testbed.advance_millis(2000);
+    assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
+}

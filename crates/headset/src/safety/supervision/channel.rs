@@ -102,6 +102,16 @@ impl SupervisedChannel {
         &mut self.members.entry((user, device_tag)).or_insert(untagged.unwrap_or_default()).0
     }
 
+    /// Returns the members that a listing with no tag may describe: those of `user` who are on duty,
+    /// or else the only one that is off.
+    fn match_untagged_headset(&self, user: UserId) -> Vec<MemberKey> {
+        let keys = self.iter_user_members(user).map(|(key, _)| key);
+        let (off, on_duty): (Vec<_>, Vec<_>) = keys
+            .filter(|key| self.members[key].0.is_known)
+            .partition(|key| self.members[key].0.is_off());
+        if on_duty.is_empty() && off.len() == 1 { off } else { on_duty }
+    }
+
     pub fn apply_report(&mut self, now: LocalTime, report: &Arc<Reachability>) {
         let Some(list) = &report.member_list else { return };
         if self.report.replace(report.clone()).is_some_and(|old| Arc::ptr_eq(&old, report)) {
@@ -118,8 +128,7 @@ impl SupervisedChannel {
             for headset in &listed.headsets {
                 let start = listed_keys.len();
                 if headset.device_tag.is_none() {
-                    let keys = self.iter_user_members(user).map(|(key, _)| key);
-                    listed_keys.extend(keys.filter(|key| self.members[key].0.is_known));
+                    listed_keys.extend(self.match_untagged_headset(user));
                 }
                 if listed_keys.len() == start {
                     listed_keys.push((user, headset.device_tag.map(|tag| tag as u8)));

@@ -46,6 +46,7 @@ pub fn analyze(history: &History) -> Report {
     checkers::recording::check_recording(history, &mut totals.violations);
     checkers::versions::check_versions(history, &mut totals.violations);
     checkers::liveness::check_change_liveness(&index, &mut totals.violations);
+    checkers::liveness::check_cell_liveness(history, &totals.by_time, &mut totals.violations);
     figures::build_report(&index, totals)
 }
 

@@ -1,5 +1,6 @@
 //! Scenario files: a cluster, its users, their networks and timed events. See `docs/scenarios.md`.
 
+mod crowded_cell;
 mod event;
 mod generator;
 mod network;
@@ -43,6 +44,9 @@ pub struct Scenario {
     /// The length of the final phase in which the cluster must work again; 0 disables the check.
     #[serde(default)]
     pub liveness_s: f64,
+    /// The least share of pairs that must be on time in each whole second of that phase.
+    #[serde(default)]
+    pub liveness_on_time_percent: f64,
     pub cluster: ClusterConfig,
     pub population: PopulationConfig,
     pub channel_groups: Vec<ChannelGroup>,

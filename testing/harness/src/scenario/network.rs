@@ -154,6 +154,14 @@ pub struct AccessPointConfig {
     pub dtim_period: u64,
 }
 
+impl AccessPointConfig {
+    /// Every other key has its default.
+    pub fn new(headsets_per_access_point: f64) -> Self {
+        let table = toml::toml! { headsets_per_access_point = headsets_per_access_point };
+        table.try_into().expect("every other key has a default")
+    }
+}
+
 fn get_number<T: From<u8>, const VALUE: u8>() -> T {
     VALUE.into()
 }

@@ -104,6 +104,7 @@ impl Scenario {
         if self.liveness_s != 0.0 {
             root.check_range("liveness_s", self.liveness_s, 1.0..=self.duration_s)?;
         }
+        root.check_range("liveness_on_time_percent", self.liveness_on_time_percent, 0.0..=100.0)?;
         root.check_range("cluster.sites", self.cluster.sites, 1..=200)?;
         root.check_range("cluster.relays_per_site", self.cluster.relays_per_site, 1..=1000)?;
         root.check_range("cluster.recorders_per_site", self.cluster.recorders_per_site, 0..=10)?;

@@ -8,7 +8,8 @@ use super::alerts::is_unserved;
 use crate::analysis::changes::iter_applications;
 use crate::analysis::index::HistoryIndex;
 use crate::analysis::route::Route;
-use crate::analysis::statistics::Violations;
+use crate::analysis::statistics::{PairCounts, Violations};
+use crate::analysis::totals::get_timeline_step_s;
 use crate::history::OperationRecord::{Move, SetMember, SetMuted};
 use crate::history::{HeadsetRecord, History};
 use crate::report::ViolationKind::Liveness;
@@ -76,6 +77,29 @@ pub fn check_change_liveness(index: &HistoryIndex, violations: &mut Violations) 
                 index.format_time(change.requested_at)
             )
         });
+    }
+}
+
+/// Finds a cell that has stayed collapsed, or that a change has collapsed. `timeline` has the
+/// counts of each step of measured time.
+pub fn check_cell_liveness(
+    history: &History,
+    timeline: &[PairCounts],
+    violations: &mut Violations,
+) {
+    let (scenario, step_s) = (&history.scenario, get_timeline_step_s(history) as f64);
+    // Lost speech then has another cause, which `check_route_liveness` examines.
+    if is_awaiting_operator(history) {
+        return;
+    }
+    let first_index = ((scenario.duration_s - scenario.liveness_s) / step_s).ceil() as usize;
+    for (index, counts) in timeline.iter().enumerate().skip(first_index) {
+        let percent = 100.0 * counts.on_time as f64 / counts.total.max(1) as f64;
+        if counts.total >= MIN_PAIR_COUNT as u64 && percent < scenario.liveness_on_time_percent {
+            violations.record_violation(Liveness, || {
+                format!("only {percent:.1}% of pairs were on time at {} s", index as f64 * step_s)
+            });
+        }
     }
 }
 

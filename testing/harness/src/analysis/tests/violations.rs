@@ -189,6 +189,18 @@ fn detects_silent_route_in_liveness_phase() {
 }
 
 #[test]
+fn detects_second_with_little_speech_on_time_in_liveness_phase() {
+    let mut history = build_silent_history();
+    history.play_frames(LOCAL_LISTENER, 0..FRAME_COUNT);
+    history.play_frames(REMOTE_LISTENER, (0..400).chain(450..FRAME_COUNT));
+    history.scenario.liveness_on_time_percent = 70.0;
+    for (liveness_s, expected) in [(1.0, &[][..]), (2.0, &[(Liveness, 1)])] {
+        history.scenario.liveness_s = liveness_s;
+        assert_violations(&history, expected);
+    }
+}
+
+#[test]
 fn rebooted_relays_excuse_a_silent_route_only_if_its_headset_has_restarted() {
     let count_violations = |has_restarted: bool, rebooted_node_count| {
         let mut history = build_silent_history();

@@ -26,6 +26,8 @@ All figures are from the simulator, with 30 headsets on each access point: the m
   the attempt, because an untried dead relay would have kept the headset from trying the next site.
 - **The best-effort migration** does not shorten the return in one cell, but raises the share on time a second later from 91% to 99%.
 - **The end of an outage ends its batches.** Silence raises the congestion level; a first datagram with no queueing delay now lowers it again. With that, and pings every 200 ms, the cell takes 285 ms.
+  In 4 of 20 seeds the queue of the return itself started batches again, and speech was late a second later. For 600 ms a queue now counts as contention only, and pings repeat
+  no faster than every 100 ms (400 for the standby). Without that limit, one seed of 30 collapsed. With pings every 160 ms, 40 of 40 seeds are under 400 ms.
 
 ## Wrong guesses
 
@@ -50,3 +52,8 @@ collision best effort backs off. `loadtest` reads each downlink datagram's mark 
 | Talkers' frames, 40 headsets in 4 hidden groups | 100; 100 | 0.5; 0.5 |
 
 Beside an upload, the model missed the 25% that we had set for the delay. It errs on the slow side; we did not find why, left the model as it is, and allow 50% for that case.
+
+## Finding the next collapse
+
+A collapsed cell still plays some of each route, so no checker of the random runs saw one. One seed in 23 now has full access points with two shared channels, moves
+in its final phase, and a floor of 85% on time for each of its seconds. Its first 151 seeds found a fault in 9: a change to a channel of 15 in one cell went to all at once.

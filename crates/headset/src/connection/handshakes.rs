@@ -444,6 +444,9 @@ impl Connections {
         }
         if reason == RefusalReason::NotEnrolled && !self.handshakes.awaits_enrolment(now) {
             self.delay_retry(now, relay, NOT_ENROLLED_RETRY_DELAY);
+        } else if reason == RefusalReason::Draining && !self.has_live_session(now) {
+            // It accepts soon after it has lost its replacement.
+            self.delay_retry(now, relay, RETRY_DELAY / 2);
         }
         outputs.commands.push_back(TransportCommand::Close { connection });
         outputs.emit_event(Event::AttachRefused { relay, reason });

@@ -14,13 +14,14 @@ use crate::repair::{CongestionLevel, LineUse, Observation, RepairController};
 use crate::reported_loss::ReportedLoss;
 use crate::{LinkQuality, RepairConfig};
 
-/// For an overloaded relay, and on a lossy link once the budget has run out.
+/// For an overloaded relay, after an outage, and on a lossy link once the budget has run out.
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long with no datagram, the cause may be a collapse that no delay sample has shown.
 const COLLAPSE_SILENCE: Duration = Duration::from_secs(2);
-/// After this long with no datagram, the primary's pings stop backing off at the second value.
+/// Once pings have brought no datagram for this long, the primary's pings
+/// stop backing off at the second value.
 const OUTAGE_SILENCE: Duration = Duration::from_millis(500);
-const OUTAGE_PING_INTERVAL: Duration = Duration::from_millis(200);
+const OUTAGE_PING_INTERVAL: Duration = Duration::from_millis(160);
 /// Random loss seldom takes this many datagrams between two pings that are close together.
 const MIN_COLLIDED_COUNT: u32 = 3;
 /// Below the 100 ms of idle time after which a Linux radio dozes.
@@ -40,6 +41,8 @@ pub(crate) struct LocalLink {
     /// The latest pong reported that the uplink alone lost much of what it sent.
     pub has_collided: bool,
     pub datagram_at: LocalTime,
+    /// The first ping after `datagram_at`, or else an earlier time.
+    pinged_at: LocalTime,
     /// `is_congested` at `datagram_at`, before a silence raised the level.
     pub(super) was_congested: bool,
     /// Of the latest pong or attachment at this site. It needs no synchronized clock.
@@ -57,6 +60,7 @@ impl LocalLink {
             shed_sequence: None,
             has_collided: false,
             datagram_at: LocalTime::default(),
+            pinged_at: LocalTime::default(),
             was_congested: false,
             latest_round_trip: Duration::ZERO,
         }
@@ -97,7 +101,7 @@ impl LocalLink {
             self.controller.delay_step.frame_received_at = now;
         }
         if delay <= FRAME_DURATION && self.is_in_outage(now) {
-            self.controller.record_outage_end();
+            self.controller.record_outage_end(now);
         }
         self.estimator.record_order(now, delay, !opened.is_newest);
         self.estimator.record_excess_delay(now, delay);
@@ -186,13 +190,25 @@ impl LocalLink {
     }
 
     /// Returns whether the link fell silent with no sign of congestion, which a collapse does not.
-    pub(super) fn is_in_outage(&self, now: LocalTime) -> bool {
-        now - self.datagram_at > OUTAGE_SILENCE && !self.was_congested
+    fn is_in_outage(&self, now: LocalTime) -> bool {
+        // A supervised link alarms after 1 s, so it must notice the end of a shorter outage sooner.
+        let min_silence = OUTAGE_SILENCE / (1 + u32::from(self.is_supervised));
+        self.pinged_at > self.datagram_at
+            && now - self.pinged_at > min_silence
+            && !self.was_congested
+    }
+
+    /// The first pings after an outage may collide, so their rate outlasts it.
+    pub(super) fn needs_outage_pings(&self, now: LocalTime) -> bool {
+        self.is_in_outage(now) || self.controller.is_returning(now)
     }
 
     /// Returns whether requests have gone unanswered for so long that a talker must send less.
     pub fn is_unresponsive(&self, now: LocalTime) -> bool {
-        now - self.datagram_at > COLLAPSE_SILENCE && self.controller.is_exhausted()
+        now - self.datagram_at > COLLAPSE_SILENCE
+            && self.controller.is_exhausted()
+            && !(self.is_in_outage(now)
+                && self.controller.get_plan().level == CongestionLevel::Clear)
     }
 
     /// Returns how long a request now waits for its reply.
@@ -209,6 +225,9 @@ impl LocalLink {
         is_reported_failed: bool,
         rng: &mut SmallRng,
     ) -> Duration {
+        if self.pinged_at <= self.datagram_at {
+            self.pinged_at = now;
+        }
         if now < session.path.verified_until {
             return PROBE_INTERVAL / 2;
         }
@@ -225,6 +244,11 @@ impl LocalLink {
         // Only a link that loses datagrams anyway, or a supervised one, needs quick retries.
         let is_eager = self.is_supervised || self.controller.get_plan().is_lossy;
         let min_interval = if is_eager { PROBE_INTERVAL } else { PROBE_INTERVAL * 2 };
+        let min_interval = match (self.controller.is_returning(now), is_primary) {
+            (false, _) => min_interval,
+            (true, true) => SLOW_PROBE_INTERVAL,
+            (true, false) => SLOW_PROBE_INTERVAL * 4,
+        };
         let interval = if !session.path.is_probing() {
             self.controller.get_plan().round_trip.p98
         } else if session.path.has_failed() && silence < self.get_ping_interval() {
@@ -234,7 +258,7 @@ impl LocalLink {
         } else {
             silence / if is_eager { 3 } else { 1 }
         };
-        let max_interval = if is_primary && self.is_in_outage(now) {
+        let max_interval = if is_primary && self.needs_outage_pings(now) {
             OUTAGE_PING_INTERVAL
         } else {
             self.get_ping_interval()

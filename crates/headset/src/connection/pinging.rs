@@ -349,7 +349,7 @@ impl Connections {
             let is_over_budget = (session.path.verified_until..regular_at).contains(&now)
                 && !restores_speech
                 && !self.link.controller.try_spend(now, Request::Ping);
-            let detects_return = is_primary && self.link.is_in_outage(now);
+            let detects_return = is_primary && self.link.needs_outage_pings(now);
             if is_over_budget && !detects_return {
                 session.path.next_ping_at = regular_at.min(now + 4 * PROBE_INTERVAL);
                 continue;

@@ -18,6 +18,8 @@ const SHORT_HOLD_TIME: Duration = Duration::from_millis(400);
 const LONG_HOLD_TIME: Duration = Duration::from_secs(30);
 /// A collapse whose signs stop is over within this time.
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
+/// How long after an outage a queue shows no collapse.
+const RETURN_TIME: Duration = Duration::from_millis(600);
 /// The uplink loss that shows a collapse if there is also a queue. With no sample, it takes twice this.
 const COLLAPSE_LOSS: f32 = 0.35;
 /// The same for the loss that pongs report, beyond that of the downlink.
@@ -136,6 +138,8 @@ pub(super) struct CongestionDetector {
     /// The uplink and downlink loss over `REPORTED_LOSS_WINDOW`, and when they last showed collisions.
     reported_losses: [f32; 2],
     collided_at: LocalTime,
+    /// The end of the latest outage.
+    returned_at: LocalTime,
     rng: SmallRng,
 }
 
@@ -159,6 +163,7 @@ impl CongestionDetector {
             uplink_loss: 0.0,
             reported_losses: [0.0; 2],
             collided_at: LocalTime::default(),
+            returned_at: LocalTime::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -275,6 +280,9 @@ impl CongestionDetector {
     }
 
     fn record_collapse(&mut self, now: LocalTime) {
+        if self.is_returning(now) {
+            return self.raise_level(now, CongestionLevel::Contended);
+        }
         let max_sign_interval = SHORT_HOLD_TIME * 2;
         let elapsed = now - std::mem::replace(&mut self.collapsed_at, now);
         let leak = if self.is_recurrent(now) { Duration::ZERO } else { elapsed / 10 };
@@ -298,8 +306,14 @@ impl CongestionDetector {
     }
 
     /// Ends the batches that silence alone has caused.
-    pub fn record_outage_end(&mut self) {
+    pub fn record_outage_end(&mut self, now: LocalTime) {
+        self.returned_at = now;
         (self.level, self.uplink_loss) = (self.level.min(CongestionLevel::Contended), 0.0);
+    }
+
+    /// The headsets of a cell return from an outage together, and briefly fill it with signalling.
+    pub fn is_returning(&self, now: LocalTime) -> bool {
+        now - self.returned_at < RETURN_TIME
     }
 
     pub fn is_collapsed(&self, now: LocalTime) -> bool {
@@ -397,7 +411,7 @@ impl CongestionDetector {
         let is_batching = self.level >= CongestionLevel::Congested;
         let latest_at = if is_batching { sign_at.max(self.queued_at) } else { sign_at };
         let hold_time =
-            if self.level == CongestionLevel::Saturated && self.has_recent_saturation(sign_at) {
+            if self.queued_duration >= MIN_QUEUED_DURATION && self.has_recent_saturation(sign_at) {
                 RECOVERY_TIME
             } else {
                 SHORT_HOLD_TIME

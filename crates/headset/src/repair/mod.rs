@@ -117,8 +117,12 @@ impl RepairController {
     }
 
     /// Call it when a datagram with no queueing delay ends an outage.
-    pub fn record_outage_end(&mut self) {
-        self.congestion.record_outage_end();
+    pub fn record_outage_end(&mut self, now: LocalTime) {
+        self.congestion.record_outage_end(now);
+    }
+
+    pub fn is_returning(&self, now: LocalTime) -> bool {
+        self.congestion.is_returning(now)
     }
 
     /// After a step in the delay, the estimates start again, like those of a new link.

@@ -19,9 +19,9 @@ fn is_on_time_from(report: &Report, second: usize) -> bool {
 }
 
 #[test]
-fn speech_returns_within_600_ms_of_the_wifi() {
-    check_seeds("outage-cell", &["duration_s=13"], |report| {
-        report.roam_recovery_ms.unwrap().p99 <= 600.0 && is_on_time_from(report, 10)
+fn speech_returns_within_400_ms_of_the_wifi() {
+    check_seeds("outage-cell", &[], |report| {
+        report.roam_recovery_ms.unwrap().p99 <= 400.0 && is_on_time_from(report, 9)
     });
 }
 

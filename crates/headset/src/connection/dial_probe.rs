@@ -19,6 +19,8 @@ use super::cell_sensor::CELL_TOKEN_BIT;
 const PROBE_INTERVAL: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(250);
 /// Multiplies `PROBE_INTERVAL` in an outage, for a relay that pings test too.
 const OUTAGE_INTERVAL_FACTOR: u32 = 3;
+/// A reply within this time of the first probe shows that the relays have failed, and not the link.
+const MAX_REPLY_TIME: Duration = Duration::from_millis(500);
 /// After a reply, a silent session has this long to answer. A whole cell may have returned together.
 const SESSION_GRACE: Duration = Duration::from_millis(300);
 /// Exempts one ping from the budget.
@@ -68,8 +70,7 @@ impl DialProbe {
             return;
         }
         self.due_at = now;
-        // A reply to the first probe shows that the relays have failed, and not the link.
-        let has_link_returned = self.is_link_silent && now - self.started_at > PROBE_INTERVAL.start;
+        let has_link_returned = self.is_link_silent && now - self.started_at > MAX_REPLY_TIME;
         let sessions = sessions.iter_mut().filter(|session| may_answer(now, session));
         for RelaySession { node, path, .. } in sessions {
             if has_link_returned || *node == self.node {
@@ -97,8 +98,14 @@ impl DialProbe {
             let is_pinged = sessions
                 .iter()
                 .any(|session| session.node == self.node && may_answer(now, session));
-            let factor = if self.is_link_silent && is_pinged { OUTAGE_INTERVAL_FACTOR } else { 1 };
-            self.due_at = now + rng.random_range(PROBE_INTERVAL) * factor;
+            let interval = rng.random_range(PROBE_INTERVAL);
+            self.due_at = now
+                + match (self.is_link_silent, is_pinged) {
+                    (true, true) => interval * OUTAGE_INTERVAL_FACTOR,
+                    // A fallback waits for this reply.
+                    (true, false) if now - self.started_at < PROBE_INTERVAL.start => interval / 4,
+                    _ => interval,
+                };
             self.pending_links = links;
         }
     }

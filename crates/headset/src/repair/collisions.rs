@@ -42,13 +42,12 @@ impl CollisionDetector {
         }
     }
 
-    pub(super) fn get_downlink_loss(&self) -> f32 {
-        self.losses[1].get_ratio()
+    pub(super) fn estimate_downlink_loss(&self) -> f32 {
+        self.losses[1].get_ratio().max(MIN_DOWNLINK_LOSS)
     }
 
     fn estimate_excess_loss(&self) -> f32 {
-        let [uplink_loss, downlink_loss] = self.losses.map(|loss| loss.get_ratio());
-        estimate_collision_loss(uplink_loss, downlink_loss.max(MIN_DOWNLINK_LOSS))
+        estimate_collision_loss(self.losses[0].get_ratio(), self.estimate_downlink_loss())
     }
 
     pub(super) fn is_colliding(&self, now: LocalTime) -> bool {

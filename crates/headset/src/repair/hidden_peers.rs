@@ -9,7 +9,7 @@ use quayvox_protocol::time::LocalTime;
 use super::plan::estimate_collision_loss;
 
 /// The uplink loss, beyond that of the downlink, that adds nothing to the score.
-const LOSS_ALLOWANCE: f32 = 0.06;
+const LOSS_ALLOWANCE: f32 = 0.04;
 /// One report counts as at most this many datagrams and losses, so that one outage is not enough.
 const MAX_REPORT_WEIGHT: u32 = 40;
 const MAX_REPORT_LOSS_COUNT: u32 = 3;

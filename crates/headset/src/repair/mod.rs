@@ -93,7 +93,9 @@ impl RepairController {
     ) {
         self.collisions.record_counts(now, counts);
         if !link.has_recent_long_queue(now) {
-            self.hidden_peers.record_counts(now, counts[0], self.collisions.get_downlink_loss());
+            // A pong also reports a late datagram as lost.
+            let loss = self.collisions.estimate_downlink_loss() + link.late_share.get_ratio();
+            self.hidden_peers.record_counts(now, counts[0], loss);
         }
     }
 

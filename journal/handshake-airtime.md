@@ -28,6 +28,8 @@ All figures are from the simulator, with 30 headsets on each access point: the m
 - **The end of an outage ends its batches.** Silence raises the congestion level; a first datagram with no queueing delay now lowers it again. With that, and pings every 200 ms, the cell takes 285 ms.
   In 4 of 20 seeds the queue of the return itself started batches again, and speech was late a second later. For 600 ms a queue now counts as contention only, and pings repeat
   no faster than every 100 ms (400 for the standby). Without that limit, one seed of 30 collapsed. With pings every 160 ms, 40 of 40 seeds are under 400 ms.
+- **A safety-critical crew's first fallback is not probed.** In `wan-fallback`, its longest silence passed 1 s in 3 of 12 seeds with the probe. Quicker first probes made that 1 of 12,
+  and so does no probe. The mean is 880 ms, against 815 in 0.2.1; we did not find which other change costs the rest.
 
 ## Wrong guesses
 
@@ -55,5 +57,7 @@ Beside an upload, the model missed the 25% that we had set for the delay. It err
 
 ## Finding the next collapse
 
-A collapsed cell still plays some of each route, so no checker of the random runs saw one. One seed in 23 now has full access points with two shared channels, moves
-in its final phase, and a floor of 85% on time for each of its seconds. Its first 151 seeds found a fault in 9: a change to a channel of 15 in one cell went to all at once.
+A collapsed cell still plays some of each route, so no checker of the random runs saw one. One seed in 23 now has full access points with two shared channels, and a floor of 85% on time for each second of
+its final phase. At first three moves fell into that phase, beside its mute. That found a fault in 9 of 151 seeds: a change to a channel of 15 in one cell went to all at once.
+With that fixed, 5 of 201 still fell to between 39% and 77% for one second. That is an open bug with a test of its own, and the moves now come 3 s earlier, so the random runs
+check one change, and that no collapse lasts.

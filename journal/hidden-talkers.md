@@ -36,6 +36,8 @@ contend for what the access point leaves. We also guessed that offsets would con
 | **CUSUM, at most 3 losses per pong** | 95.0 | 1,080 | 99.27 |
 | At most 6 | 95.2 | 540 | 98.86 |
 
+Late datagrams, which a pong reports as lost, caused false detections. They now count as downlink loss, which is at least 4%; 94.9% is still played.
+
 While pings go unanswered, frames return to the voice category; without that the longest silence was 3.3 s. Priority and safety-critical speech never leaves it.
 
 **Cost.** With 5% loss in bursts of 40 ms and no hidden talkers, false detections cost 0.6 points on time. A headset that roams away keeps the rule for up to 60 s.

@@ -475,9 +475,11 @@ impl Connections {
             self.pacer.record_fallback(now, node);
         }
         let is_link_silent = self.is_site_silent(now);
+        // A safety-critical crew has no time for a further round trip.
+        let is_first_fallback = service.is_supervised && service.link_silence < SITE_SILENCE * 2;
         let is_in_doubt = match self.find_session(node) {
             Some(session) => !session.is_reset,
-            None => is_link_silent || self.handshakes.has_timed_out(node),
+            None => is_link_silent && !is_first_fallback || self.handshakes.has_timed_out(node),
         };
         // Once all sessions have expired, attempts go one at a time, and each is needed.
         let has_recent_contact = now - self.link.datagram_at < SESSION_TIMEOUT;

@@ -54,7 +54,7 @@ pub(super) fn crowd_access_points(
         EventAction::MoveUsers { group: "dispatch".into(), count: 3, over_s: 0.8, batch_size: 1 };
     let events = [
         (rng.random_range(0.0..fault_phase_s / 2.0), outage),
-        (scenario.duration_s - scenario.liveness_s, moves),
+        (scenario.duration_s - scenario.liveness_s - 3.0, moves),
     ];
     scenario.events.extend(events.map(|(at_s, action)| Event {
         at_s,

@@ -84,7 +84,7 @@ fn expands_repeated_event_until_end_of_run() {
 fn draws_every_action_before_recovery_phase() {
     let events = (0..50).flat_map(|seed| generate_small_scenario(seed).events);
     let names: std::collections::BTreeSet<_> = events
-        // Moves are no faults, and a crowded cell has some in its liveness phase.
+        // Moves are no faults, and a crowded cell has some before its liveness phase.
         .inspect(|event| assert!(event.at_s < 8.0 || event.action.get_name() == "move_users"))
         .map(|event| event.action.get_name())
         .collect();

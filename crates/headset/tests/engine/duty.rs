@@ -498,3 +498,29 @@ fn a_sign_out_beside_the_users_own_headset_gives_no_alarm_with_flat_lists() {
     testbed.advance_millis(2000);
     assert_eq!(list_lost_members(&testbed, SIGNALLER), ["user-1"]);
 }
+
+#[test]
+fn the_alarm_for_the_last_speaker_outlasts_a_restart_or_outage_that_brings_no_successor() {
+    for is_restart in [true, false] {
+        let mut testbed = start_lift(3, 0);
+        testbed.apply_change([
+            Operation::join_channel("user-1", "crane", true),
+            Operation::join_channel("user-2", "crane", false),
+        ]);
+        testbed.clients[THIRD].engine.select_channel(CREW).unwrap();
+        testbed.send_burst(1000);
+        power_off(&mut testbed, SIGNALLER);
+        testbed.advance_millis(2000);
+        match is_restart {
+            true => testbed.restart_client(THIRD),
+            false => testbed.set_link_state(DRIVER, LinkState::Down),
+        }
+        testbed.advance_millis(2500);
+        testbed.set_link_state(DRIVER, LinkState::Up);
+        testbed.advance_millis(4000);
+        assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"], "{is_restart}");
+        testbed.clients[THIRD].engine.select_channel(CRANE).unwrap();
+        testbed.advance_millis(1000);
+        assert_eq!(testbed.get_alarms(DRIVER), []);
+    }
+}

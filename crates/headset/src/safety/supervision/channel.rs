@@ -352,6 +352,15 @@ impl SupervisedChannel {
         has_working_speaker: bool,
         mut report_change: impl FnMut(UserId, MemberChange),
     ) {
+        // A member who is only presumed to speak silences the alarm, but does not end it.
+        let is_over_limit = self.is_over_limit();
+        let has_successor = self.members.values().any(|(member, alarm)| {
+            let is_confirmed = member.selection.is_some_and(|selection| {
+                (selection.role, selection.run) == (MemberRole::Speaker, member.duty.run)
+            });
+            alarm.assessment.is_some_and(|state| state.is_working_speaker())
+                && (is_confirmed || is_over_limit)
+        });
         self.departures.retain(|&user, departure| {
             // One change may replace a speaker, whose successor is listed slightly later.
             let decided_at = departure.at + CHANGE_DELAY;
@@ -362,7 +371,7 @@ impl SupervisedChannel {
                 report_change(user, MemberChange::Left);
             }
             self.lost_users.extend((is_alarm && departure.is_announced).then_some(user));
-            is_alarm || now < decided_at
+            departure.needs_successor && !has_successor || now < decided_at
         });
     }
 

@@ -13,7 +13,7 @@ def run_test(cluster, is_control):
     driver = cluster.create_personal_headset("Carl", ["Lift"], talk_mode="off")
     signaller.start_process()
     driver.start_process()
-    cluster.run_ctl("mute", "Carl", "--wait")
+    cluster.run_ctl("mute", "Carl", "--wait", "--confirm")
     time.sleep(2)
     driver.set_link(False)
     assert signaller.wait_for_event("member_dropped", user="Carl"), "Anna has no alarm"

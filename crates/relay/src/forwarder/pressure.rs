@@ -10,6 +10,10 @@ use quayvox_protocol::time::LocalTime;
 /// Longer than a large fan-out or an ordinary stall.
 const WINDOW: Duration = Duration::from_millis(50);
 const TARGET_UTILIZATION: f32 = 0.95;
+/// Applies for `RESERVE_DURATION` after input has queued on a saturated worker. Input has no
+/// priority, so the worker needs idle time for the NACKs that follow each stall.
+const RESERVE_TARGET_UTILIZATION: f32 = 0.78;
+const RESERVE_DURATION: Duration = Duration::from_secs(30);
 /// Batching makes frames late, so it starts only after a window with almost no idle time.
 const SATURATED_UTILIZATION: f32 = 0.98;
 /// In stages per window, for each unit of utilization above and below the target. A saturated worker
@@ -33,6 +37,7 @@ pub(super) struct PressureController {
     busy_time: Duration,
     /// The mean stage of all listeners, as an index into `Shedding`.
     pressure: f32,
+    reserve_until: LocalTime,
 }
 
 impl PressureController {
@@ -43,15 +48,23 @@ impl PressureController {
             return;
         }
         let utilization = self.busy_time.div_duration_f32(elapsed).min(1.0);
+        let has_reserve = now < self.reserve_until && self.exceeds(Shedding::Copies);
+        let target = if has_reserve { RESERVE_TARGET_UTILIZATION } else { TARGET_UTILIZATION };
         // A pause of the process counts as one busy window, however long it is.
-        let change = match utilization - TARGET_UTILIZATION {
+        let change = match utilization - target {
             error @ 0.0.. => error * RISING_GAIN,
             error => error * FALLING_GAIN * elapsed.div_duration_f32(WINDOW),
         };
         let is_saturated = utilization > SATURATED_UTILIZATION || self.exceeds(Shedding::Copies);
         let max_stage = if is_saturated { Shedding::Datagrams } else { Shedding::Copies };
         let pressure = (self.pressure + change).clamp(0.0, f32::from(max_stage as u8));
-        *self = Self { window_start: now, busy_time: Duration::ZERO, pressure };
+        *self = Self { window_start: now, busy_time: Duration::ZERO, pressure, ..*self };
+    }
+
+    pub fn record_input_backlog(&mut self, now: LocalTime) {
+        if self.exceeds(Shedding::Copies) {
+            self.reserve_until = now + RESERVE_DURATION;
+        }
     }
 
     /// Returns whether any listener is at a later stage than `stage`.
@@ -108,6 +121,15 @@ mod tests {
             run_windows(&mut controller, 0.5, 40);
             assert!(!controller.exceeds(Shedding::None), "{demand}");
         }
+    }
+
+    #[test]
+    fn keeps_a_reserve_for_a_while_after_an_input_backlog() {
+        let mut controller = PressureController::default();
+        run_windows(&mut controller, 1.25, 100);
+        controller.record_input_backlog(controller.window_start);
+        assert!(run_windows(&mut controller, 1.25, 500) < 0.8);
+        assert!(run_windows(&mut controller, 1.25, 500) > 0.9);
     }
 
     #[test]

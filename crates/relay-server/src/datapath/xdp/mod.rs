@@ -43,6 +43,8 @@ impl Queue {
         let socket = open_raw_socket(libc::AF_XDP)?;
         let size = (TRANSMIT_CHUNK_COUNT + receive_chunk_count) as usize * CHUNK_SIZE;
         let chunks = MmapRaw::from(MmapMut::map_anon(size)?);
+        // Reception cycles through all chunks, so small pages cost a TLB miss for every other frame.
+        let _ = chunks.advise(memmap2::Advice::HugePage);
         let registration = libc::xdp_umem_reg_v1 {
             addr: chunks.as_ptr() as u64,
             len: size as u64,

@@ -74,7 +74,7 @@ pub struct RelaySection {
     pub backend: Option<Backend>,
     /// The Ethernet interface of a bypass; the default is the one that has the relay's address.
     pub interface: Option<String>,
-    /// Receives voice with `AF_XDP` too, which saves about a fifth of a busy relay's CPU time. It is
+    /// Receives voice with `AF_XDP` too, which saves about a tenth of a busy relay's CPU time. It is
     /// off because voice then skips the inbound firewall; turn it on when a relay is short of CPU.
     /// See journal/relay-fast-path.md.
     #[serde(skip_serializing_if = "is_default")]

@@ -22,10 +22,13 @@ pub(super) struct NextHop {
     pub destination_mac: MacAddress,
     pub source_ip: IpAddr,
     pub source_port: u16,
+    /// The lower of the interface's and the route's.
+    pub mtu: u16,
 }
 
 impl NextHop {
     /// Writes `payload` to `frame` with headers and checksums, and returns the frame's length.
+    /// Returns `None` for a datagram that the kernel must fragment.
     pub fn write_frame(
         &self,
         destination: SocketAddr,
@@ -71,7 +74,8 @@ impl NextHop {
         *ethernet = Ethernet2Header { source, destination, ether_type }.to_bytes();
         udp.ok()?.write(&mut rest).ok()?;
         rest.write_all(payload).ok()?;
-        Some(Ethernet2Header::LEN + capacity - rest.len())
+        let packet_length = capacity - rest.len();
+        (packet_length <= self.mtu.into()).then_some(Ethernet2Header::LEN + packet_length)
     }
 }
 
@@ -105,7 +109,8 @@ mod tests {
     fn routers_may_fragment_a_frame_that_exceeds_the_smallest_mtu() {
         let destination = SocketAddr::from(([192, 0, 2, 2], 7400));
         let (source_mac, destination_mac, source_ip) = ([2; 6], [4; 6], destination.ip());
-        let next_hop = NextHop { source_mac, destination_mac, source_ip, source_port: 7400 };
+        let next_hop =
+            NextHop { source_mac, destination_mac, source_ip, source_port: 7400, mtu: 1500 };
         let headers = [548, 549].map(|length| {
             let mut frame = [0; 1500];
             next_hop.write_frame(destination, &vec![1; length], &mut frame).unwrap();

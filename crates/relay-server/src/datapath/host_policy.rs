@@ -13,6 +13,7 @@ use anyhow::{Context, bail, ensure};
 use aya::programs::{ProgramError, SchedClassifier, TcAttachType};
 use netlink_packet_core::{DefaultMessage, NlasIterator};
 use netlink_packet_route::RouteNetlinkMessage;
+use netlink_packet_route::rule::RuleAttribute;
 use netlink_packet_route::tc::{TcAttribute, TcMessage};
 
 use super::netlink::{Interface, NetlinkSocket};
@@ -37,6 +38,8 @@ const NF_NETDEV_EGRESS: i32 = 1;
 const XFRM_MSG_NEWPOLICY: u16 = 0x13;
 const XFRM_MSG_GETPOLICY: u16 = 0x15;
 const XFRM_MSG_UPDPOLICY: u16 = 0x19;
+const XFRM_MSG_GETDEFAULT: u16 = 0x28;
+const XFRM_USERPOLICY_BLOCK: u8 = 1;
 const XFRMNLGRP_POLICY: u32 = 4;
 
 /// Each lists the tables of `iptables-legacy`, which sends no notifications.
@@ -46,7 +49,8 @@ const LEGACY_TABLE_LISTS: [&str; 2] =
 pub(super) struct HostPolicyMonitor {
     firewall: NetlinkSocket,
     ipsec: NetlinkSocket,
-    shaping: NetlinkSocket,
+    /// Queueing disciplines and routing rules.
+    routing: NetlinkSocket,
     /// `None` for a list that did not exist, because its kernel module was not loaded.
     legacy_table_lists: Vec<(&'static str, Option<File>)>,
     /// The family, table and name of each chain whose rules apply to outgoing datagrams.
@@ -68,8 +72,11 @@ impl HostPolicyMonitor {
                 .context("cannot watch the firewall; that needs CAP_NET_ADMIN")?,
             ipsec: NetlinkSocket::open(libc::NETLINK_XFRM, &[XFRMNLGRP_POLICY])
                 .context("cannot watch IPsec policies")?,
-            shaping: NetlinkSocket::open(libc::NETLINK_ROUTE, &[libc::RTNLGRP_TC])
-                .context("cannot watch queueing disciplines")?,
+            routing: NetlinkSocket::open(
+                libc::NETLINK_ROUTE,
+                &[libc::RTNLGRP_TC, libc::RTNLGRP_IPV4_RULE, libc::RTNLGRP_IPV6_RULE],
+            )
+            .context("cannot watch queueing disciplines and routing rules")?,
             legacy_table_lists: LEGACY_TABLE_LISTS
                 .map(open_list)
                 .into_iter()
@@ -86,10 +93,24 @@ impl HostPolicyMonitor {
         let request = DefaultMessage::new(XFRM_MSG_GETPOLICY, Vec::new());
         let policies = NetlinkSocket::dump_table(libc::NETLINK_XFRM, request);
         policies.context("cannot read IPsec policies")?.iter().try_for_each(check_ipsec_message)?;
-        let request = RouteNetlinkMessage::GetQdisc(TcMessage::default());
-        let disciplines = NetlinkSocket::dump_table(libc::NETLINK_ROUTE, request);
-        let disciplines = disciplines.context("cannot read queueing disciplines")?;
-        disciplines.iter().try_for_each(check_shaping_message)?;
+        let request = DefaultMessage::new(XFRM_MSG_GETDEFAULT, vec![0; 4]);
+        match NetlinkSocket::open(libc::NETLINK_XFRM, &[])?.send_request(request, 0) {
+            // Before Linux 5.16, the default cannot be changed.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {}
+            reply => reply
+                .context("cannot read IPsec policies")?
+                .iter()
+                .try_for_each(check_ipsec_message)?,
+        }
+        for request in [
+            RouteNetlinkMessage::GetQdisc(TcMessage::default()),
+            RouteNetlinkMessage::GetRule(Default::default()),
+        ] {
+            let messages = NetlinkSocket::dump_table(libc::NETLINK_ROUTE, request);
+            let messages =
+                messages.context("cannot read queueing disciplines and routing rules")?;
+            messages.iter().try_for_each(check_routing_message)?;
+        }
         check_egress_programs(&interface.name)?;
         monitor.check_changes()?;
         Ok(monitor)
@@ -97,7 +118,7 @@ impl HostPolicyMonitor {
 
     /// These become readable at a change, except one of `iptables-legacy`.
     pub fn get_sockets(&self) -> [BorrowedFd<'_>; 3] {
-        [&self.firewall, &self.ipsec, &self.shaping].map(|socket| socket.socket.as_fd())
+        [&self.firewall, &self.ipsec, &self.routing].map(|socket| socket.socket.as_fd())
     }
 
     /// Fails if a policy has appeared, or if a notification was lost.
@@ -107,9 +128,11 @@ impl HostPolicyMonitor {
         }
         let policies = self.ipsec.receive_all().context("cannot follow IPsec policies")?;
         policies.iter().try_for_each(check_ipsec_message)?;
-        let disciplines =
-            self.shaping.receive_all().context("cannot follow queueing disciplines")?;
-        disciplines.iter().try_for_each(check_shaping_message)?;
+        let messages = self
+            .routing
+            .receive_all()
+            .context("cannot follow queueing disciplines and routing rules")?;
+        messages.iter().try_for_each(check_routing_message)?;
         for (path, file) in &self.legacy_table_lists {
             let may_have_tables = match file {
                 Some(file) => !matches!(file.read_at(&mut [0], 0), Ok(0)),
@@ -175,16 +198,37 @@ fn find_number(attributes: &[u8], kind: u16) -> Option<i32> {
 }
 
 fn check_ipsec_message(message: &DefaultMessage) -> anyhow::Result<()> {
-    let is_policy = matches!(message.message_type(), XFRM_MSG_NEWPOLICY | XFRM_MSG_UPDPOLICY);
+    let is_policy = match message.message_type() {
+        XFRM_MSG_NEWPOLICY | XFRM_MSG_UPDPOLICY => true,
+        // The defaults for input, forwarding and output.
+        XFRM_MSG_GETDEFAULT => {
+            message.payload().iter().take(3).any(|default| *default == XFRM_USERPOLICY_BLOCK)
+        }
+        _ => false,
+    };
     ensure!(!is_policy, "the host has an IPsec policy");
     Ok(())
 }
 
+fn check_routing_message(message: &RouteNetlinkMessage) -> anyhow::Result<()> {
+    match message {
+        RouteNetlinkMessage::NewQdisc(discipline) => check_discipline(discipline),
+        // Next hops are cached by IP address, so they follow each other kind of rule.
+        RouteNetlinkMessage::NewRule(rule) => {
+            let is_port_range =
+                |attribute: &_| matches!(attribute, RuleAttribute::DestinationPortRange(_));
+            ensure!(
+                !rule.attributes.iter().any(is_port_range),
+                "the host has a routing rule for a destination port"
+            );
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Any interface counts, because a VLAN, bond or bridge sends through another one.
-fn check_shaping_message(message: &RouteNetlinkMessage) -> anyhow::Result<()> {
-    let RouteNetlinkMessage::NewQdisc(TcMessage { header, attributes, .. }) = message else {
-        return Ok(());
-    };
+fn check_discipline(TcMessage { header, attributes, .. }: &TcMessage) -> anyhow::Result<()> {
     let kind = attributes.iter().find_map(|attribute| match attribute {
         TcAttribute::Kind(kind) => Some(kind.as_str()),
         _ => None,

@@ -10,7 +10,9 @@ use netlink_packet_core::{
 use netlink_packet_route::address::{AddressAttribute, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkLayerType, LinkMessage};
 use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
-use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteType};
+use netlink_packet_route::route::{
+    RouteAddress, RouteAttribute, RouteMessage, RouteMetric, RouteType,
+};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage};
 use netlink_sys::Socket;
 use quayvox_node::udp::VOICE_TRAFFIC_CLASS;
@@ -25,6 +27,7 @@ pub(super) struct Route {
     pub source: IpAddr,
     /// The gateway, or the destination if it is on the link.
     pub neighbour: IpAddr,
+    pub mtu: u32,
 }
 
 pub(super) struct Interface {
@@ -32,6 +35,7 @@ pub(super) struct Interface {
     pub name: String,
     /// `None` unless it is an Ethernet interface.
     pub mac: Option<MacAddress>,
+    pub mtu: u32,
     /// The device may use fewer.
     pub max_queue_count: u32,
 }
@@ -85,7 +89,7 @@ impl NetlinkSocket {
     }
 
     /// The kernel queues its reply before `send` returns, and continues a dump during each `recv`.
-    fn send_request<Message: NetlinkMessagePayload + NetlinkDeserializable>(
+    pub fn send_request<Message: NetlinkMessagePayload + NetlinkDeserializable>(
         &mut self,
         request: Message,
         flags: u16,
@@ -108,10 +112,12 @@ impl NetlinkSocket {
         request.header.index = index;
         let reply = self.find_entry(RouteNetlinkMessage::GetLink(request))?;
         let RouteNetlinkMessage::NewLink(link) = reply else { return None };
-        let mut interface = Interface { index, name: String::new(), mac: None, max_queue_count: 1 };
+        let mut interface =
+            Interface { index, name: String::new(), mac: None, mtu: 0, max_queue_count: 1 };
         for attribute in link.attributes {
             match attribute {
                 LinkAttribute::IfName(name) => interface.name = name,
+                LinkAttribute::Mtu(mtu) => interface.mtu = mtu,
                 LinkAttribute::NumTxQueues(count) => interface.max_queue_count = count,
                 LinkAttribute::Address(mac)
                     if link.header.link_layer_type == LinkLayerType::Ether =>
@@ -153,13 +159,20 @@ impl NetlinkSocket {
         }
         let reply = self.find_entry(RouteNetlinkMessage::GetRoute(request))?;
         let RouteNetlinkMessage::NewRoute(reply) = reply else { return None };
-        let mut route = Route { interface_index: 0, source, neighbour: destination };
+        let mut route = Route { interface_index: 0, source, neighbour: destination, mtu: u32::MAX };
         for attribute in reply.attributes {
             match attribute {
                 RouteAttribute::Oif(index) => route.interface_index = index,
                 RouteAttribute::Gateway(gateway) => route.neighbour = convert_address(gateway)?,
                 RouteAttribute::PrefSource(address) if source.is_unspecified() => {
                     route.source = convert_address(address)?;
+                }
+                RouteAttribute::Metrics(metrics) => {
+                    for metric in metrics {
+                        if let RouteMetric::Mtu(mtu @ 1..) = metric {
+                            route.mtu = mtu;
+                        }
+                    }
                 }
                 RouteAttribute::Via(_) | RouteAttribute::Encap(_) => return None,
                 _ => {}

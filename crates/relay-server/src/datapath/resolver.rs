@@ -22,6 +22,7 @@ use crate::mailbox::Mailbox;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REQUEST_COUNT: usize = 64;
 const MAX_NEIGHBOUR_COUNT: usize = 1 << 17;
+const RTNLGRP_NEXTHOP: u32 = 32;
 const NOTIFICATION_GROUPS: [u32; 8] = [
     libc::RTNLGRP_LINK,
     libc::RTNLGRP_NEIGH,
@@ -36,6 +37,7 @@ const NOTIFICATION_GROUPS: [u32; 8] = [
 pub(super) struct Resolver {
     interface_index: u32,
     interface_mac: Option<MacAddress>,
+    interface_mtu: u32,
     local_address: SocketAddr,
     queries: NetlinkSocket,
     notifications: NetlinkSocket,
@@ -56,12 +58,16 @@ impl Resolver {
         policy: Option<HostPolicyMonitor>,
         state: Arc<DatapathState>,
     ) -> io::Result<Self> {
+        let notifications = NetlinkSocket::open(libc::NETLINK_ROUTE, &NOTIFICATION_GROUPS)?;
+        // A kernel that refuses this has no next-hop objects.
+        let _ = notifications.socket.add_membership(RTNLGRP_NEXTHOP);
         Ok(Self {
             interface_index: interface.index,
             interface_mac: interface.mac,
+            interface_mtu: interface.mtu,
             local_address,
             queries: NetlinkSocket::open(libc::NETLINK_ROUTE, &[])?,
-            notifications: NetlinkSocket::open(libc::NETLINK_ROUTE, &NOTIFICATION_GROUPS)?,
+            notifications,
             reported_neighbours: FxHashMap::default(),
             requests: Mailbox::new(Waker::new()?),
             workers: Vec::new(),
@@ -122,6 +128,7 @@ impl Resolver {
             destination_mac,
             source_ip: route.source,
             source_port: self.local_address.port(),
+            mtu: route.mtu.min(self.interface_mtu).try_into().unwrap_or(u16::MAX),
         })
     }
 
@@ -161,7 +168,9 @@ impl Resolver {
     fn invalidate_caches(&mut self) {
         self.reported_neighbours.clear();
         match self.queries.find_interface(self.interface_index) {
-            Some(interface) => self.interface_mac = interface.mac,
+            Some(interface) => {
+                (self.interface_mac, self.interface_mtu) = (interface.mac, interface.mtu)
+            }
             None => self.state.fall_back("the interface has been removed".into()),
         }
         for worker in &self.workers {

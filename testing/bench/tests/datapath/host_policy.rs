@@ -29,6 +29,7 @@ fn list_policies() -> Vec<(String, &'static str)> {
             ("iptables-legacy -A OUTPUT -p udp --dport 1 -j DROP", "iptables-legacy"),
             ("ip6tables-legacy -A OUTPUT -p udp --dport 1 -j DROP", "iptables-legacy"),
             ("ip xfrm policy add dst 192.0.2.1 dir out tmpl proto esp mode transport", "IPsec"),
+            ("ip rule add ipproto udp dport 1 prohibit", "routing rule"),
             ("tc qdisc add dev veth0 root tbf rate 1gbit burst 1m latency 1s", "shaping"),
             ("tc qdisc add dev veth0 clsact", "shaping"),
         ]
@@ -100,4 +101,11 @@ fn an_explicit_backend_ignores_the_host() {
     let script = format_chain("ip", "type filter hook output priority 0;", "udp dport 1 drop");
     let mut fixture = Fixture::open(&RelayAfXdp.build_config(), HOST_ADDRESS, &script);
     fixture.wait_for_bypass(&fixture.bind_client(ROUTED_CLIENT));
+}
+
+#[test]
+fn a_blocking_default_ipsec_policy_at_the_start_selects_sockets() {
+    let script = "ip xfrm policy setdefault out block";
+    let status = Fixture::open(&Relay.build_config(), HOST_ADDRESS, script).state.get_status();
+    assert_eq!(status.reason.as_deref(), Some("the host has an IPsec policy"));
 }

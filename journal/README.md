@@ -41,6 +41,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [The relay's audio path](relay-forwarding.md)
 - [When a worker wakes](relay-batching.md)
 - [The relay's send path](relay-send-path.md)
+- [The relay's fast path, its capacity, and shedding by utilization](relay-fast-path.md)
 - [Which CPU a relay's threads use](relay-threads.md)
 - [Real-time priority](real-time-priority.md)
 - [Saturation and overload](relay-overload.md)

@@ -53,6 +53,8 @@ The model in `random_lifts.rs` passed 394 of 400 seeds. Two seeds were the hole 
 the trunks or the headset need too long to reach the third.
 After the fixes below, 449 of 450 new seeds passed; in the other, the same double crash delayed a joiner's alarm. `limits/large-critical` is at least 99.976% on time in 20 seeds, with no false alarm.
 
+On real processes with 4 cores, `critical-120` was 99.998% and 99.995% on time. No run of it at 40 per access point, or of `large-critical`, was valid: the harness's own timers were late.
+
 ## Wrong guesses
 
 - A stale relay's list first added any member whose record had been seen. The test of input orders failed on its fifth seed: a member who had left came back with a late record.

@@ -8,7 +8,7 @@ use quayvox_routing::*;
 /// Enough users for maps of several levels.
 const USER_COUNT: usize = 300;
 const CHANNEL_COUNT: usize = 4;
-const TALKER_COUNT: usize = 4;
+const TALKER_COUNT: usize = 8;
 
 fn create_snapshot() -> Snapshot {
     let channels = (0..CHANNEL_COUNT).map(|index| Operation::add_channel(&index.to_string()));
@@ -142,7 +142,8 @@ fn check_summaries(changes: Vec<Vec<Operation>>) {
 fn generate_speaker_change() -> impl Strategy<Value = Vec<Operation>> {
     (0..14, 0..TALKER_COUNT, 0..2usize).prop_map(|(kind, user, channel)| {
         let (user, channel) = (user.to_string(), channel.to_string());
-        let crowd = (TALKER_COUNT..USER_COUNT).map(|index| index.to_string());
+        // It includes half of the talkers, whose changes then split its run.
+        let crowd = (TALKER_COUNT / 2..USER_COUNT).map(|index| index.to_string());
         match kind {
             0 | 1 => {
                 crowd.map(|user| Operation::join_channel(&user, &channel, kind == 0)).collect()

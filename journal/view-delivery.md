@@ -62,3 +62,24 @@ unmuted one by one: by calculation 20 to 40 kB if all 9,000 did, at each start o
   So a crew gets a record at once, from both relays, and pings early.
 - **"A user's own change is small."** Not when a roster moves everyone: each headset also gets signed rights and presence, and confirms its stored rights to both relays. Moving all 120 in one change left 22-35% on time for a second.
   Without the presence reports it was 100% at 30 per AP and 78-98% at 40; in a period of 300 ms, 100% at both. So a batch of over 24 sessions lengthens the period for everything, presence included.
+- **"A ping will soon show what the standby must send."** With a primary that was cut off but still answered pings, a reliable view waited 2.5 s on real processes, and a muted talker had no cue meanwhile.
+  A standby now sends such views while its site has lost a relay: 0.07 s. A primary that lags with its trunks up still costs those 2 s, for views that are not records.
+
+## What the checks catch
+
+Four random seeds in eleven have large channels. Each seeded bug, with the seeds that report it:
+
+| Bug | Seeds |
+| --- | --- |
+| A summary keeps a muted speaker; its delta omits removals; it forgets when a right began | 35, 37 and 5 of 220 |
+| A run covers one user too many | 27 of 300 |
+| A channel's list returns as a difference | 8 of 220 |
+| Listeners with different bases share a delta; a delta applies to any base | 5 and 2 of 1,500 |
+
+Random faults miss two, so direct tests have them, and each failed with its bug seeded. A split run that loses its tail showed in at most 1 seed of 1,500, because ten users rarely share a run.
+A queued update that counts as confirmed showed in none: the relay's gate has stopped the talker before the report arrives.
+
+## Still open
+
+- A name needs a datagram of its own burst. A listener whose outage ends within a burst reports `user ID` until the next name, at most 640 ms later. A name on every frame would cost about a tenth more bytes in large channels.
+- Moves in batches of 16, three times a second, leave 99.9% on time at 40 per AP. Each moved headset still confirms its stored rights reliably to both relays; a flag in the ping could do that.

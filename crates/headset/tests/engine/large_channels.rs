@@ -94,15 +94,25 @@ fn a_mute_needs_no_reliable_message_and_is_in_effect_after_a_ping() {
 }
 
 #[test]
-fn a_pong_carries_an_update_whose_copies_were_all_lost() {
+fn an_update_whose_copies_were_all_lost_is_in_effect_only_after_a_pong_has_carried_it() {
     let mut testbed = start_large_crew(2);
     testbed.clients[LISTENER].receives_messages = false;
     testbed.clients[LISTENER].downlink = LinkState::Down;
-    testbed.apply_change([Operation::mute_user("worker-0")]);
-    assert!(!has_current_view(&testbed));
-    testbed.clients[LISTENER].downlink = LinkState::Up;
-    testbed.advance_millis(400);
-    assert!(has_current_view(&testbed));
+    let (before, mute) =
+        (testbed.control.get_state().snapshot.clone(), Operation::mute_user("worker-0"));
+    testbed.apply_change([mute.clone()]);
+    let after = testbed.control.get_state().snapshot.clone();
+    let mut tracker =
+        EffectTracker::new(&before, &after, &mute.into(), &testbed.control.capture_evidence());
+    // Talking makes the relays report the listener's session.
+    testbed.press_talk(LISTENER);
+    for (downlink, has_view) in [(LinkState::Down, false), (LinkState::Up, true)] {
+        testbed.clients[LISTENER].downlink = downlink;
+        testbed.advance_millis(if has_view { 1000 } else { 400 });
+        assert_eq!(has_current_view(&testbed), has_view);
+        let evidence = testbed.control.capture_evidence();
+        assert_eq!(tracker.check_effect(&evidence, &after.topology), has_view);
+    }
 }
 
 #[test]

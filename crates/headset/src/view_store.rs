@@ -90,7 +90,8 @@ impl ViewStore {
             return Ok(None);
         }
         let is_newer = Some(revision) > self.get_revision();
-        let mut views = self.applied.iter().chain(self.bases.values()).chain(&self.earlier_views);
+        let mut views =
+            self.applied.iter().chain(self.bases.values()).chain(self.earlier_views.iter().rev());
         let base = views.find(|view| Some(view.revision) == update.get_base_revision());
         match View::apply_update(base.map(Arc::as_ref), update).map(Arc::new) {
             Ok(view) => {

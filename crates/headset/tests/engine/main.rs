@@ -9,6 +9,7 @@ mod failover;
 mod faulty_talker;
 mod known_issues;
 mod large_channels;
+mod lift_known_issues;
 mod memory;
 mod outages;
 mod patches;

@@ -59,7 +59,8 @@ unmuted one by one: by calculation 20 to 40 kB if all 9,000 did, at each start o
 - **"Idle headsets do not know that their link is lossy."** That was the guess for an effect p99 of 162-193 ms at 5% loss, and treating every link as lossy changed nothing. A new update restarted
   the slot, and so postponed the retry of the lost one. Keeping the running timer gave 97-103 ms.
 - **"A small crew's change can stay reliable."** 22 crew moves a second gave 92.4-99.3% at 40 per AP. An early ping in place of the reply gave 98.0-99.9%, and records in slots 99.997-100%, but with a median effect of 53 ms instead of 2.
-  So a crew gets a record at once, from both relays, and pings early.
+  So a crew gets a record at once, from both relays, and pings early. With channels of up to 16 counted as crews, four changes in a second to two channels of 15 left 98.9% on time
+  in the worst of 60 seeds; with a limit of 8, 100% in all.
 - **"A user's own change is small."** Not when a roster moves everyone: each headset also gets signed rights and presence, and confirms its stored rights to both relays. Moving all 120 in one change left 22-35% on time for a second.
   Without the presence reports it was 100% at 30 per AP and 78-98% at 40; in a period of 300 ms, 100% at both. So a batch of over 24 sessions lengthens the period for everything, presence included.
 - **"A ping will soon show what the standby must send."** With a primary that was cut off but still answered pings, a reliable view waited 2.5 s on real processes, and a muted talker had no cue meanwhile.

@@ -27,6 +27,8 @@ const FIRST_VIEW_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_IMMEDIATE_USER_COUNT: usize = 8;
 /// The same for a record, and the early ping that confirms it.
 const MAX_PROMPT_LISTENER_COUNT: usize = 16;
+/// A larger channel changes too often for all of its listeners to ping each time.
+const MAX_CREW_SIZE: usize = 8;
 
 /// When a session's messages leave. In ascending urgency.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,12 +55,13 @@ impl Coordinator {
         let count_listeners = |id: &ChannelId| {
             let channel = snapshot.channels.get(id).into_iter();
             let listeners = channel.flat_map(|channel| snapshot.iter_audience(channel));
-            listeners.take(1 + MAX_PROMPT_LISTENER_COUNT).count()
+            listeners.take(1 + MAX_CREW_SIZE).count()
         };
-        let is_small = |listener_count: usize| listener_count <= MAX_PROMPT_LISTENER_COUNT;
+        let is_small = |listener_count: usize| listener_count <= MAX_CREW_SIZE;
         let crew_sizes = affected.slices.iter().map(count_listeners).filter(|size| is_small(*size));
         let has_few_users = affected.users.len() <= MAX_IMMEDIATE_USER_COUNT;
-        let has_few_crew_members = has_few_users && is_small(crew_sizes.sum());
+        let has_few_crew_members =
+            has_few_users && crew_sizes.sum::<usize>() <= MAX_PROMPT_LISTENER_COUNT;
         let mut add_session = |connection, pace: Pace| {
             let known = paces.entry(connection).or_insert(pace);
             *known = pace.max(*known);

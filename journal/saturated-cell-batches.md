@@ -29,3 +29,8 @@ return from a Wi-Fi outage for a relapse.
 
 **Limits.** Four frames are never on time: the delay is about 150 ms. At 100 listeners, about 60% is on time. The listeners at the head of each burst see no wait, and
 leave the level until the queue grows again.
+
+**Other cells.** Over 16 seeds, `cell-overload` went from 96.3% to 95.8% on time and from 99.4% to 99.2% played, and `cell-lifts` from 99.6% to 99.3% on time. Both have sporadic collapses of 2 to 4 s,
+before and after. Switching off the longer hold, the outage rules or the hidden-talker rule did not restore `cell-overload`; the cause may be another change, or noise.
+
+**Receipts and statistics** keep their own deferral and jitter. With every channel recorded, `cell-dispatch` has 99.96% on time, against 99.97% (2 seeds).

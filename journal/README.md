@@ -35,13 +35,13 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Rendering the board](console-rendering.md)
 - [Ending a session, and surviving a control node](console-sessions.md)
 - [Browser voice](browser-voice.md)
+- [Facts that the log does not store](derived-audit-facts.md)
 
 ## Relays
 
 - [The relay's audio path](relay-forwarding.md)
 - [When a worker wakes](relay-batching.md)
 - [The relay's send path](relay-send-path.md)
-- [The relay's fast path, its capacity, and shedding by utilization](relay-fast-path.md)
 - [Which CPU a relay's threads use](relay-threads.md)
 - [Real-time priority](real-time-priority.md)
 - [Saturation and overload](relay-overload.md)
@@ -56,6 +56,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Renewal and discovery through relays](renewal-through-relays.md)
 - [Why a stall of 180 ms gave gaps of 600 ms](host-stall.md)
 - [Confining bad input and side output](fault-confinement.md)
+- [The relay's fast path](relay-fast-path.md)
 
 ## Links and loss repair
 
@@ -66,10 +67,10 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Finding the capacity of a line between sites](line-capacity.md)
 - [Clock offset between the ends of a link](link-clock.md)
 - [Two links](two-links.md)
-- [Stale NAT entries](stale-nat-entries.md)
 - [Reliable transport: tuning QUIC for lossy Wi-Fi and for partitions](quic-transport.md)
 - [When a headset changes its primary relay](headset-failover.md)
 - [Whether the link or the CPU allows each missed target](capacity-limits.md)
+- [Stale NAT entries](stale-nat-entries.md)
 
 ## Headsets and safety
 
@@ -82,6 +83,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Pooled devices](pooled-devices.md)
 - [Receipts](receipts.md)
 - [One portable client core, and its C interface](portable-core.md)
+- [Who is expected on a lift](lift-duty.md)
 
 ## Audio
 
@@ -94,6 +96,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [The client's sound path](sound-devices.md)
 - [A pipe's buffers, and where a command applies](pipe-delay.md)
 - [The client's CPU use](client-cpu.md)
+- [Gain control that never raises noise](gain-control.md)
 
 ## Storage and operations
 
@@ -103,6 +106,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Recording](recording.md)
 - [Following the installation page](installation.md)
 - [Routine jobs at peak load](operations-under-load.md)
+- [Replaying log entries of earlier releases](replay-rules.md)
 
 ## Testing and measurement
 
@@ -117,7 +121,16 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [A fair network path for the benchmark](relay-benchmark.md)
 - [Independent check of the promises](independent-check.md)
 - [Open bugs as expected failures in the Rust suites](expected-failures.md)
-- [The time of `make test`](ci-time.md)
 - [Verdicts on tests that were changed after a failure](changed-tests.md)
 - [The baseline](baseline.md)
 - [Measurements of 0.1.0](first-release-figures.md)
+- [The time of `make test`](ci-time.md)
+
+## Signalling and airtime
+
+- [Delivering views on shared access points](view-delivery.md)
+- [Handshakes and migrations yield to speech](handshake-airtime.md)
+- [Batches in a saturated cell](saturated-cell-batches.md)
+- [Hidden talkers](hidden-talkers.md)
+- [Group-addressed speech for a muster (not built)](group-addressed-muster.md)
+- [Where the time and the airtime go in a shift change](shift-change-on-cells.md)

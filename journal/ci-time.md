@@ -51,6 +51,11 @@ Two faults of the new testbed appeared:
 - The old delay proxy came after the firewall, and the new one comes before it, so a cut also drops packets in flight.
   `restart-lets-sign-out-override-badge` still passed, but its sign-out no longer arrived. Only the comparison of the printed figures showed that.
 
+## Result
+
+From a fresh clone on 32 idle cores, one run: `make test` took 343 s, against 1,471 s before. The build took 137 s of that, and the process cases, the longest stage, 198 s.
+`make check` then took 29 s. Beside other work, at a load of 300, 17 real-time tests and cases failed, so the stages need an idle machine.
+
 ## Not chosen
 
 - **tmpfs for the clusters' files** would remove the waits for `fsync`, and with them the races that those open.

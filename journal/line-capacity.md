@@ -138,3 +138,9 @@ The table counts the seeds, of 1 to 32, in which important speech was under 99% 
 | **Both** | **12** |
 
 The test's one seed now passes, which proves little: the worst seed is still 38% on time, and the cause of the other failures is not known.
+
+## The misses are in the first seconds
+
+In the full-line test's scenario, important speech was under 99% on time in 5 of seeds 1 to 16. In all five, nearly every late frame was in the first two measured
+seconds, about 6 s after the headsets started. In one trace both senders were at their minimum of 96 kbit/s while the queue of the 500 kbit/s line still reached 97 ms,
+so something other than speech filled it. Presence between the sites is the first guess; it was not checked.

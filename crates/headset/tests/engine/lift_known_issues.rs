@@ -4,7 +4,9 @@
 use quayvox_headset::StoredState;
 use quayvox_routing::Operation;
 
-use crate::supervision::{DRIVER, SIGNALLER, THIRD, list_lost_members, power_off, start_lift};
+use crate::supervision::{
+    DRIVER, SIGNALLER, THIRD, list_lost_members, move_to_crane, power_off, start_lift,
+};
 use crate::testbed::*;
 
 #[test]
@@ -65,4 +67,40 @@ fn a_cut_over_the_headset_limit_alarms_within_2_s_although_a_relay_stops() {
         assert_eq!(count_unwarned(&testbed), 0, "pause after {pause_delay_ms} ms");
         assert_eq!(late_count, 0, "known issue: late alarms, pause after {pause_delay_ms} ms");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn the_last_speakers_departure_alarms_over_the_headset_limit_although_another_has_the_right() {
+    const CLIENT_COUNT: usize = 36;
+    let mut testbed = start_lift(CLIENT_COUNT, 0);
+    testbed.apply_change(
+        (DRIVER..CLIENT_COUNT).map(|index| {
+            Operation::join_channel(&format!("user-{index}"), "crane", index != THIRD)
+        }),
+    );
+    testbed.advance_millis(2000);
+    testbed.clients[THIRD].engine.select_channel(CREW).unwrap();
+    testbed.send_burst(1000);
+    assert_eq!(testbed.get_alarms(DRIVER), []);
+    power_off(&mut testbed, SIGNALLER);
+    testbed.advance_millis(3000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-0"], "known issue: no member alarm");
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_lost_joiner_alarms_although_every_relay_has_lost_its_disk() {
+    let mut testbed = start_lift(3, 0);
+    testbed.set_link_state(THIRD, LinkState::Down);
+    testbed.advance_millis(5000);
+    (0..testbed.relays.len()).for_each(|index| testbed.kill_relay(index));
+    for index in 0..testbed.relays.len() {
+        testbed.start_relay_on_disk(index, Default::default());
+    }
+    testbed.advance_millis(15_000);
+    assert_eq!(testbed.get_alarms(DRIVER), []);
+    testbed.apply_change([move_to_crane(THIRD)]);
+    testbed.advance_millis(3000);
+    assert_eq!(list_lost_members(&testbed, DRIVER), ["user-2"], "known issue: no member alarm");
 }

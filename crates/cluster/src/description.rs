@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use quayvox_node::NodeConfig;
 use quayvox_node::files::{FileError, parse_file};
-use quayvox_routing::operation::{AddNode, SetNodeHost};
+use quayvox_routing::operation::{AddNode, SetNodeHost, SetNodeRoom};
 use quayvox_routing::{Change, Operation, Role};
 use serde::Deserialize;
 
@@ -27,6 +27,8 @@ pub struct NodeDescription {
     pub name: String,
     pub role: Role,
     pub site: String,
+    /// The relays of one site and room can fail together.
+    pub room: Option<String>,
     /// The UDP address at which peers and headsets reach the node.
     pub address: NodeAddress,
     /// A control node's HTTPS address; the default is `address`, over TCP.
@@ -46,6 +48,7 @@ impl NodeDescription {
             name: name.into(),
             role,
             site: site.into(),
+            room: None,
             address: address.into(),
             api_address: None,
             listen: None,
@@ -100,7 +103,8 @@ impl NodeDescription {
         });
         let naming =
             self.address.host.clone().map(|host| SetNodeHost { node: name.clone(), host }.into());
-        Ok([addition].into_iter().chain(naming).collect())
+        let room = self.room.clone().map(|room| SetNodeRoom { node: name.clone(), room }.into());
+        Ok([addition].into_iter().chain(naming).chain(room).collect())
     }
 }
 

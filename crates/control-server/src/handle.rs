@@ -180,7 +180,9 @@ fn convert_outcome(outcome: Outcome) -> HttpResult<Revision> {
             };
             HttpError(ApiError { code, message: rejection.message, committed: true })
         }
-        Outcome::Refused(refusal @ Refusal::InvalidSize) => HttpError::invalid(refusal),
+        Outcome::Refused(refusal @ (Refusal::InvalidSize | Refusal::UpgradeIncomplete)) => {
+            HttpError::invalid(refusal)
+        }
         Outcome::Refused(refusal) => HttpError::new(ErrorCode::Refused, refusal),
         Outcome::Unknown => HttpError::new(
             ErrorCode::Unknown,

@@ -3,6 +3,7 @@
 mod certificate_problems;
 mod emergency_problems;
 mod problems;
+mod room_problems;
 #[cfg(test)]
 mod tests;
 mod unreached_relays;
@@ -190,6 +191,7 @@ impl NodeState {
             address: node.address.to_string(),
             api_address: node.api_address.map(|address| address.to_string()),
             host: node.host.as_deref().map(Into::into),
+            room: node.room.as_deref().map(Into::into),
             health: match is_recovering {
                 None => NodeHealth::Unreachable,
                 _ if report.is_some_and(|report| report.has_detected_fork) => NodeHealth::Forked,

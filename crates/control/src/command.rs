@@ -431,4 +431,8 @@ pub enum Refusal {
     Isolated = 12,
     #[error("this control node lags behind the leader; the other control nodes serve requests")]
     Lagging = 13,
+    #[error(
+        "this request needs every control node and relay to run 0.3.0 or later; upgrade, start or remove each one for which `quayvox ctl status` shows no version"
+    )]
+    UpgradeIncomplete = 14,
 }

@@ -235,6 +235,7 @@ fn only_a_node_that_bound_its_listed_address_reports_a_move() {
             api_address: None,
             draining: false,
             host: Some("relay.example".into()),
+            room: None,
         };
         NodeConfig { listen, data_dir, ..NodeConfig::default() }.record_bound_address(&node, bound)
     };

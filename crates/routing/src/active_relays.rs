@@ -1,6 +1,7 @@
 //! Which relays of a site take headsets, and which are spares. See `journal/spare-relays.md`.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use crate::operation::RotateAuthority;
 use crate::{Node, Role, Site, SiteId, Topology, compute_rendezvous_score};
@@ -15,8 +16,20 @@ pub(crate) fn compute_active_relay_count(user_count: usize) -> usize {
     (user_count.div_ceil(USERS_PER_RELAY) + 1).max(MIN_ACTIVE_RELAY_COUNT)
 }
 
-fn sort_by_rendezvous(relays: &mut [&Node], key: u64) {
+/// Sorts by rendezvous score, except that each room has one turn before any room has another.
+fn sort_by_rendezvous(relays: &mut Vec<&Node>, key: u64) {
     relays.sort_by_key(|node| (node.draining, Reverse(compute_rendezvous_score(key, node.id))));
+    if relays.iter().all(|node| node.room.is_none()) {
+        return;
+    }
+    let mut room_counts = BTreeMap::<_, usize>::new();
+    let mut turns = Vec::from_iter(relays.drain(..).map(|node| {
+        let count = room_counts.entry(node.get_room_key()).or_default();
+        *count += 1;
+        (node.draining, *count, node)
+    }));
+    turns.sort_by_key(|(is_draining, turn, _)| (*is_draining, *turn));
+    relays.extend(turns.into_iter().map(|(_, _, node)| node));
 }
 
 impl Topology {

@@ -39,6 +39,9 @@ pub fn describe_operation(operation: &Operation) -> String {
         O::SetNodeHost(SetNodeHost { node, host }) => {
             format!("set the DNS name of node {node} to {host:?}")
         }
+        O::SetNodeRoom(SetNodeRoom { node, room }) => {
+            format!("set the room of node {node} to {room:?}")
+        }
         O::RotateAuthority(rotation) => {
             format!(
                 "rotate to CA {}, phase {} of 4",

@@ -110,6 +110,11 @@ define_operations! { public {
         #[prost(string, tag = 1)] pub node: String,
         #[prost(string, tag = 2)] pub host: String,
     }
+    /// Names the room of a relay: the relays of one site and room can fail together. An empty `room` clears it.
+    SetNodeRoom = 42 {
+        #[prost(string, tag = 1)] pub node: String,
+        #[prost(string, tag = 2)] pub room: String,
+    }
     RemoveNode = 5 {
         #[prost(string, tag = 1)] pub node: String,
     }
@@ -314,6 +319,7 @@ impl Operation {
                 | UpdateNode(_)
                 | RemoveNode(_)
                 | Self::SetNodeHost(_)
+                | Self::SetNodeRoom(_)
                 | Self::RotateAuthority(_)
         )
     }

@@ -41,6 +41,7 @@ macro_rules! visit_names {
             O::RotateAuthority(_) => (Node, None, None, None, [None, None]),
             O::UpdateNode(UpdateNode { node, .. })
             | O::SetNodeHost(SetNodeHost { node, .. })
+            | O::SetNodeRoom(SetNodeRoom { node, .. })
             | O::RemoveNode(RemoveNode { node }) => {
                 (Node, Some(node), None, None, [None, None])
             }

@@ -71,6 +71,9 @@ pub struct Node {
     /// A DNS name, which is resolved when `address` fails.
     #[serde(default)]
     pub host: Option<Arc<str>>,
+    /// The relays of one site and room can fail together. Those without a room count as one room.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub room: Option<Arc<str>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +88,11 @@ pub struct Topology {
 }
 
 impl Node {
+    /// Returns a value that is equal for the nodes of one room, however its name is spelled.
+    pub fn get_room_key(&self) -> (SiteId, Option<String>) {
+        (self.site, self.room.as_deref().map(fold_name))
+    }
+
     /// Returns whether a connection from `source` comes from a copy of this node, given a working
     /// one from `established`. Address translation may change a port, but not an IP address.
     pub fn is_duplicate_source(&self, established: SocketAddr, source: SocketAddr) -> bool {

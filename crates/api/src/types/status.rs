@@ -58,6 +58,9 @@ pub struct NodeStatus {
     /// The node's DNS name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub host: Option<String>,
+    /// The relays of one site and room can fail together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub room: Option<String>,
     pub health: NodeHealth,
     pub leader: bool,
     /// A relay that takes headsets only when active relays of its site have failed.
@@ -142,6 +145,10 @@ pub enum ProblemKind {
     RelayLostHeadsets,
     /// The site has fewer than two reachable relays that are not draining.
     NoRedundancy,
+    /// The site's relays have rooms, and all that can take headsets are in one.
+    SingleRoom,
+    /// Without one of its rooms, the site's relays could not carry its online headsets.
+    RoomCapacity,
     NoHeadsets,
     /// A control node's clock differs from the majority's.
     ClockSkew,

@@ -40,6 +40,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
             site.check_headsets(&mut problems);
         }
     }
+    super::room_problems::check_rooms(state, &mut problems);
     super::unreached_relays::check_unreached_relays(state, &mut problems);
     // This remains of a headset outage once the relays have restarted.
     let has_sessions = nodes.iter().flat_map(|node| &node.load).any(|load| load.headset_count > 0);

@@ -7,7 +7,7 @@ use quayvox_protocol::access::{Alert, AlertId, ListenerStatistics};
 use quayvox_protocol::distribution::{
     KernelLimit, RelayHealth, RelayReport, RelayToControl, SessionReport, SessionReports,
 };
-use quayvox_routing::operation::{AddChannel, AddNode};
+use quayvox_routing::operation::{AddChannel, AddNode, SetNodeRoom};
 use quayvox_routing::{Change, Lineage, NodeId, Operation, Snapshot};
 
 use super::NodeState;
@@ -56,6 +56,33 @@ fn unreachable_relays_remove_redundancy_and_then_the_site() {
     assert_problems(&state, &[(Kind::NodeUnreachable, "relay-1"), (Kind::NoRedundancy, "North")]);
     state.soft.mark_unreachable(NodeId(2));
     assert_eq!(state.build_status().problems[0].kind, Kind::SiteUnreachable);
+}
+
+#[test]
+fn a_site_needs_two_rooms_and_the_capacity_to_lose_either() {
+    let mut state = create_state();
+    let set_room = |state: &mut NodeState, node: &str, room: &str| {
+        let change = Operation::from(SetNodeRoom { node: node.into(), room: room.into() }).into();
+        state.replicated.snapshot = state.snapshot.apply_change(&change).unwrap().snapshot;
+    };
+    set_room(&mut state, "relay-1", "Gate house");
+    set_room(&mut state, "relay-2", "gate House ");
+    assert_problems(&state, &[(Kind::SingleRoom, "North")]);
+    set_room(&mut state, "relay-2", "Workshop");
+    for (primary_listener_count, expected) in
+        [(1250, &[][..]), (1251, &[(Kind::RoomCapacity, "North")])]
+    {
+        for (relay, listener_capacity) in [(1, 2500), (2, 10_000)] {
+            let report = RelayReport {
+                is_current: true,
+                primary_listener_count,
+                listener_capacity,
+                ..RelayReport::default()
+            };
+            send_message(&mut state, relay, RelayToControl::Status(report));
+        }
+        assert_problems(&state, expected);
+    }
 }
 
 #[test]

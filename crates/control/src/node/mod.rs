@@ -21,6 +21,7 @@ mod removals;
 mod requests;
 mod revocation_fetcher;
 mod stalls;
+mod upgrade;
 mod verification;
 
 use std::collections::BTreeSet;
@@ -148,7 +149,13 @@ impl Control {
     }
 
     /// Yields exactly one response.
-    pub fn submit(&mut self, now: LocalTime, request: Request) -> RequestId {
+    pub fn submit(&mut self, now: LocalTime, mut request: Request) -> RequestId {
+        if !self.is_upgrade_complete(now) {
+            if upgrade::needs_newest_rules(&request) {
+                return self.requests.refuse_request(now, crate::Refusal::UpgradeIncomplete);
+            }
+            request.rules_version = request.rules_version.min(upgrade::PREVIOUS_RULES_VERSION);
+        }
         let may_remove_node = proposer::may_alter_nodes(&request);
         let id = self.add_request(now, Some(request));
         self.removals.request_ids.extend(may_remove_node.then_some(id));

@@ -118,6 +118,13 @@ impl Requests {
         RequestId(id)
     }
 
+    /// Returns the id of a request that is refused before any attempt.
+    pub fn refuse_request(&mut self, now: LocalTime, refusal: Refusal) -> RequestId {
+        let id = self.add_request(now, None);
+        self.abandon_request(id.0, refusal);
+        id
+    }
+
     /// Takes the leader and its term.
     pub fn set_leader(&mut self, leader: Option<(NodeId, u64)>) {
         if std::mem::replace(&mut self.leader, leader) != leader {

@@ -523,5 +523,6 @@ pub(super) fn build_entry(store: &Store, key_prefix: &str, command: Command) -> 
 fn build_request(store: &Store, key_prefix: &str, command: Command) -> Request {
     let Request { actor, time_ms, .. } = store.state.build_recovery_request();
     let key = format!("{key_prefix}-{}-{}", store.applied.term, store.applied.index);
-    Request { actor, time_ms, ..Request::new(key, command) }
+    let rules_version = store.state.rules_version.max(super::upgrade::PREVIOUS_RULES_VERSION);
+    Request { actor, time_ms, rules_version, ..Request::new(key, command) }
 }

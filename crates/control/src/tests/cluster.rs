@@ -42,6 +42,8 @@ pub struct Host {
     pub disk: DiskState,
     /// If set, connections to any other address fail.
     pub address: Option<SocketAddr>,
+    /// Its heartbeats state the previous release's `rules_version`.
+    pub has_old_rules: bool,
     pub is_paused: bool,
     pub is_disk_stalled: bool,
     pub is_disk_full: bool,
@@ -276,7 +278,15 @@ impl Cluster {
         std::iter::from_fn(|| control.poll_transport()).collect()
     }
 
-    fn execute_command(&mut self, from: u32, command: TransportCommand) {
+    fn execute_command(&mut self, from: u32, mut command: TransportCommand) {
+        if self.hosts[&from].has_old_rules
+            && let TransportCommand::Send { message, .. } = &mut command
+            && let Ok(mut envelope) = PeerEnvelope::from_bytes(message)
+            && let Some(PeerMessage::Heartbeat(heartbeat)) = &mut envelope.message
+        {
+            heartbeat.rules_version = RULES_VERSION - 1;
+            *message = envelope.into_bytes();
+        }
         match command {
             TransportCommand::Send { connection, message }
             | TransportCommand::SendBulk { connection, message }

@@ -37,6 +37,7 @@ impl MockRelay {
             hash_prefix: self.routes.hash.get_prefix(),
             is_current: true,
             administration_time_ms: self.administration_time_ms,
+            rules_version: crate::RULES_VERSION,
             ..RelayReport::default()
         };
         let heard = self.controls.iter().filter(|node| self.connections.contains_key(node));

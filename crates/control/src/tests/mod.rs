@@ -14,3 +14,4 @@ mod rebuild;
 mod recovery;
 mod replication;
 mod rollback;
+mod upgrade;

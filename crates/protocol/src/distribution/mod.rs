@@ -20,6 +20,8 @@ pub use relay::{
 
 /// The first byte of each message.
 pub const DISTRIBUTION_VERSION: u8 = 1;
+/// The newest rules for log entries and routing operations that this build implements.
+pub const RULES_VERSION: u32 = 4;
 pub const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// A node whose status is overdue by this long is unreachable.
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(3);

@@ -88,6 +88,12 @@ pub struct RelayReport {
     /// The host's Unix time.
     #[prost(int64, optional, tag = "21")]
     pub wall_clock_ms: Option<i64>,
+    /// The relay's [`super::RULES_VERSION`]; 0 before version 4.
+    #[prost(uint32, tag = "22")]
+    pub rules_version: u32,
+    /// For how many headsets its forwarding threads can be the primary; 0 if it is unknown.
+    #[prost(uint32, tag = "23")]
+    pub listener_capacity: u32,
 }
 
 /// Alerts whose acknowledgement is in the audit log, for a control group whose disks have rolled back.

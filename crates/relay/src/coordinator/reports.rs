@@ -17,6 +17,8 @@ use super::sessions::AttachedSession;
 use super::timers::Timer;
 use crate::worker::{LineLevel, WorkerTraffic};
 
+/// A little under the measured capacity of one core; see `docs/results.md`.
+const LISTENERS_PER_WORKER: u32 = 2500;
 const MIN_BATCH_DELAY: Duration = Duration::from_millis(50);
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(200);
 /// Each control node gets every relay's reports, so a larger cluster batches them for longer.
@@ -197,6 +199,8 @@ impl Coordinator {
                 .sum(),
             administration_time_ms: self.replica.store.get_rejections().administration_time_ms,
             wall_clock_ms: self.reports.wall_clock_ms,
+            rules_version: quayvox_protocol::distribution::RULES_VERSION,
+            listener_capacity: self.config.worker_count as u32 * LISTENERS_PER_WORKER,
             has_recovery_data: !self.replica.store.get_rejections().digests.is_empty()
                 || (!self.peers.is_spare && self.alerts.has_closed_alerts()),
         })

@@ -61,6 +61,8 @@ pub enum OperationError {
     SiteInUse(String),
     #[error("host must be a DNS name of at most 253 characters, got {0:?}")]
     InvalidHost(String),
+    #[error("room must have 1 to {MAX_NAME_LENGTH} visible characters, got {0:?}")]
+    InvalidRoom(String),
     #[error("phase {0:?} does not follow the present phase of the CA's rotation")]
     UnexpectedPhase(crate::RotationPhase),
     #[error(
@@ -127,6 +129,7 @@ impl Snapshot {
             Operation::AddNode(operation) => self.add_node(operation),
             Operation::UpdateNode(operation) => self.update_node(operation),
             Operation::SetNodeHost(operation) => self.set_node_host(operation),
+            Operation::SetNodeRoom(operation) => self.set_node_room(operation),
             Operation::RotateAuthority(operation) => self.rotate_authority(operation),
             Operation::RemoveNode(operation) => self.remove_node(&operation.node),
             Operation::AddUser(operation) => self.add_user(operation),

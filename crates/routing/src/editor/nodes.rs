@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 
 use super::*;
 use crate::active_relays::compute_active_relay_count;
-use crate::operation::{AddNode, RotateAuthority, SetNodeHost, UpdateNode, UpdateSite};
+use crate::operation::{
+    AddNode, RotateAuthority, SetNodeHost, SetNodeRoom, UpdateNode, UpdateSite,
+};
 
 /// Sizing visits every user, so additions and removals cause it once per this many users.
 const SIZING_USER_INTERVAL: usize = 128;
@@ -111,6 +113,7 @@ impl Snapshot {
             api_address: parse_api_address(operation.api_address.as_deref())?,
             draining: false,
             host: None,
+            room: None,
         };
         self.edit_topology().nodes.insert(node.id, node);
         Ok(())
@@ -135,6 +138,16 @@ impl Snapshot {
         }
         let host = (!host.is_empty()).then(|| host.as_str().into());
         let node = Node { host, ..self.resolve_node(node)?.clone() };
+        self.edit_topology().nodes.insert(node.id, node);
+        Ok(())
+    }
+
+    pub(super) fn set_node_room(&mut self, SetNodeRoom { node, room }: &SetNodeRoom) -> EditResult {
+        let normalized = (!room.is_empty()).then(|| normalize_name(EntityKind::Node, room));
+        let room = normalized.transpose().map_err(|_| {
+            OperationError::InvalidRoom(room.chars().take(MAX_NAME_LENGTH).collect())
+        })?;
+        let node = Node { room, ..self.resolve_node(node)?.clone() };
         self.edit_topology().nodes.insert(node.id, node);
         Ok(())
     }

@@ -52,6 +52,8 @@ struct NodeRecord {
     draining: bool,
     #[prost(string, optional, tag = 10)]
     host: Option<String>,
+    #[prost(string, optional, tag = 11)]
+    room: Option<String>,
 }
 
 impl Topology {
@@ -82,6 +84,7 @@ impl From<&Topology> for TopologyRecord {
             api_address: node.api_address.map(|address| address.to_string()),
             draining: node.draining,
             host: node.host.as_deref().map(Into::into),
+            room: node.room.as_deref().map(Into::into),
         });
         let Revision { lineage, version } = topology.revision;
         Self {
@@ -120,6 +123,7 @@ impl TryFrom<TopologyRecord> for Topology {
                 api_address: record.api_address.as_deref().map(decode_address).transpose()?,
                 draining: record.draining,
                 host: record.host.map(Into::into),
+                room: record.room.map(Into::into),
             };
             topology.nodes.insert(node.id, node);
         }

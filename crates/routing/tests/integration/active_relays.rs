@@ -1,4 +1,6 @@
-use quayvox_routing::operation::{AddNode, AddUser, UpdateNode, UpdateSite};
+use std::collections::BTreeSet;
+
+use quayvox_routing::operation::{AddNode, AddUser, SetNodeRoom, UpdateNode, UpdateSite};
 use quayvox_routing::*;
 
 const NORTH: SiteId = SiteId(0);
@@ -71,6 +73,32 @@ fn a_drain_promotes_the_first_spare() {
         [UpdateNode { node, draining: Some(true), ..Default::default() }],
     );
     assert_eq!(drained.topology.partition_relays(NORTH).0, [active[1], active[2], spares[0]]);
+}
+
+#[test]
+fn active_relays_and_each_headsets_first_two_are_in_different_rooms() {
+    // North has the even relays. Six share a room, whose name is spelled in two ways.
+    let rooms = ["a", "A", "a", "A", "a", "A", "b", "c"].into_iter().enumerate();
+    let operations = rooms.map(|(index, room)| SetNodeRoom {
+        node: format!("relay-{}", 2 * index),
+        room: room.into(),
+    });
+    let mut snapshot = apply_operations(&build_snapshot(), operations);
+    for (active_relays, expected_room_count) in [(2, 2), (3, 3), (8, 3)] {
+        snapshot =
+            apply_operations(&snapshot, [UpdateSite { site: "north".into(), active_relays }]);
+        let slice = snapshot.topology.build_headset_slice(&[NORTH]).encode();
+        let topology = Topology::decode(&slice).unwrap();
+        let active = topology.partition_relays(NORTH).0;
+        let rooms = BTreeSet::from_iter(active.iter().map(|node| node.get_room_key()));
+        assert_eq!(rooms.len(), expected_room_count);
+        let primaries = BTreeSet::from_iter((0..200).map(|key| {
+            let relays = topology.rank_relays(NORTH, key);
+            assert_ne!(relays[0].get_room_key(), relays[1].get_room_key());
+            relays[0].id
+        }));
+        assert_eq!(primaries.len(), active.len());
+    }
 }
 
 #[test]

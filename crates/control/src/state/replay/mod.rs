@@ -7,22 +7,23 @@
 //! | 0 | Stored format 1 |
 //! | 1 | 0.1.0 |
 //! | 2 | 0.2.0, and 0.2.1 in a recovery or beside a node of 0.2.0 |
-//! | 3 | 0.2.1 and later |
+//! | 3 | 0.2.1, and 0.3.0 beside a node of 0.2.1 |
+//! | 4 | 0.3.0 and later |
 //!
 //! An old entry differs in three ways: [`remove_ignored_fields`] removes what its rules did not
 //! read, [`changes`] and [`restore`] replace the two large commands, and [`Rule`] names the
 //! differences inside shared code. To change what a committed request does, add a version. A node
-//! may write it only once each control node's `Heartbeat::rules_version` has reached it.
+//! may write it only once every node implements it; see `node::upgrade`.
 
 pub(super) mod changes;
 pub(super) mod restore;
 
 use std::borrow::Cow;
 
+pub(crate) use quayvox_protocol::distribution::RULES_VERSION;
+
 use crate::*;
 
-/// The `rules_version` of the entries that this build writes.
-pub(crate) const RULES_VERSION: u32 = 3;
 /// For the changes that a node adopts from a relay. Their log entry states no rules version.
 pub(super) const ADOPTION_RULES_VERSION: u32 = 2;
 

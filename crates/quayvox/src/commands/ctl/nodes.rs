@@ -9,7 +9,7 @@ use quayvox_api::types::{
 use quayvox_api::{ClusterFile, ClusterNode, Request};
 use quayvox_cluster::{NodeAddress, NodeDescription};
 use quayvox_node::files::write_private_file;
-use quayvox_routing::operation::{RemoveNode, UpdateNode};
+use quayvox_routing::operation::{RemoveNode, SetNodeRoom, UpdateNode};
 use quayvox_routing::{Change, Operation, Role, fold_name};
 use serde_json::json;
 
@@ -30,6 +30,9 @@ pub enum NodeCommand {
         /// The node's site
         #[arg(long)]
         site: String,
+        /// A relay's room: the relays of one site and room can fail together
+        #[arg(long)]
+        room: Option<String>,
         /// The UDP address at which peers and headsets reach the node: IP:PORT or NAME:PORT
         #[arg(long)]
         address: NodeAddress,
@@ -56,18 +59,22 @@ pub enum NodeCommand {
         #[arg(long, value_name = "ADDRESS")]
         api_address: Option<SocketAddr>,
     },
-    /// Change a node's address, and keep its identity and data; then restart it at that address
+    /// Change a node's room or address, and keep its identity and data; restart it at a new address
     #[command(
-        after_help = "Example:\n  quayvox ctl node update north-1 --address north-1.port.example:7400"
+        after_help = "Example:\n  quayvox ctl node update north-1 --address north-1.port.example:7400\n  \
+        quayvox ctl node update north-1 --room 'Gate house'"
     )]
     Update {
         name: String,
         /// The new UDP address: IP:PORT or NAME:PORT
-        #[arg(long)]
-        address: NodeAddress,
+        #[arg(long, required_unless_present = "room")]
+        address: Option<NodeAddress>,
         /// A control node's new HTTPS address [default: --address, over TCP]
-        #[arg(long, value_name = "ADDRESS")]
+        #[arg(long, value_name = "ADDRESS", requires = "address")]
         api_address: Option<SocketAddr>,
+        /// A relay's room: the relays of one site and room can fail together; '' clears it
+        #[arg(long)]
+        room: Option<String>,
     },
     /// Move headsets off a relay, or leadership off a control node; --wait waits for that
     #[command(after_help = "Example:\n  quayvox ctl node drain north-1 --wait")]
@@ -95,8 +102,9 @@ pub async fn run_command(
 ) -> anyhow::Result<()> {
     match command {
         NodeCommand::Enrol(options) => enrol_node(options, is_json).await,
-        NodeCommand::Add { name, role, site, address, api_address } => {
+        NodeCommand::Add { name, role, site, room, address, api_address } => {
             let node = NodeDescription {
+                room,
                 api_address,
                 ..NodeDescription::new(&name, role, &site, address)
             };
@@ -108,11 +116,14 @@ pub async fn run_command(
             warn_about_recordings(&old);
             add_node(&node, Some(RemoveNode { node: name }.into()), context).await
         }
-        NodeCommand::Update { name, address, api_address } => {
+        NodeCommand::Update { name, address: None, room, .. } => {
+            let room = room.unwrap_or_default();
+            context?.submit_change(Operation::from(SetNodeRoom { node: name, room })).await
+        }
+        NodeCommand::Update { name, address, api_address, room } => {
             let context = &context?;
-            let (old, node) =
-                describe_successor(&name, Some(address), api_address, context).await?;
-            update_node(&old, node, context).await
+            let (old, node) = describe_successor(&name, address, api_address, context).await?;
+            update_node(&old, NodeDescription { room, ..node }, context).await
         }
         NodeCommand::Drain { name } => drain_node(&name, &context?).await,
         NodeCommand::Undrain { name } => context?.submit_change(build_drain(&name, false)).await,
@@ -146,7 +157,8 @@ async fn describe_successor(
     let old_api_address = old.api_address.as_ref().filter(|_| address.socket == old_address);
     let api_address = api_address.or(old_api_address.map(|text| text.parse()).transpose()?);
     let node = NodeDescription::new(&old.name, old.role, &old.site, address);
-    Ok((old, NodeDescription { api_address, ..node }))
+    let room = old.room.clone();
+    Ok((old, NodeDescription { api_address, room, ..node }))
 }
 
 async fn update_node(
@@ -157,7 +169,9 @@ async fn update_node(
     // An empty name clears the old one. A retry must repeat that operation, if the first run had it.
     let query = AuditQuery { key: Some(context.key.clone()), ..AuditQuery::default() };
     let records = context.get_client().search_audit(&query).await?.records;
-    let had_host = records.first().map_or(old.host.is_some(), |record| record.operation_count > 1);
+    let other_count = 1 + usize::from(node.room.is_some());
+    let had_host =
+        records.first().map_or(old.host.is_some(), |record| record.operation_count > other_count);
     node.address.host = node.address.host.or(had_host.then(String::new));
     let operations = node.to_operations()?.into_iter().map(|operation| match operation {
         Operation::AddNode(added) => Operation::from(UpdateNode {

@@ -98,7 +98,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
                     ""
                 }
             ),
-            node.site.clone(),
+            node.room.as_ref().map_or(node.site.clone(), |room| format!("{} ({room})", node.site)),
             format!("{:?}", node.health).to_lowercase(),
             format_optional(node.software_version.as_ref()),
             format_optional(node.applied_version),

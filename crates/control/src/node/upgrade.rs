@@ -1,0 +1,59 @@
+//! The rules under which a node writes during a rolling upgrade from the previous release.
+//!
+//! A node of that release would skip a command, an operation or a field that it does not know, and
+//! so compute another state. Requests therefore keep the previous rules, and those that need the
+//! newest are refused, until one entry is written while every node reports the newest.
+
+use std::collections::BTreeSet;
+
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::{Change, Operation, Role};
+
+use super::Control;
+use crate::{ChangeCommand, Command, RULES_VERSION, Request, State};
+
+pub(super) const PREVIOUS_RULES_VERSION: u32 = RULES_VERSION - 1;
+
+impl Control {
+    /// Returns whether every control node and relay implements the newest rules.
+    pub fn is_upgrade_complete(&self, now: LocalTime) -> bool {
+        let store = self.consensus.get_store();
+        if store.state.rules_version >= RULES_VERSION {
+            return true;
+        }
+        let mut upgraded = BTreeSet::from([self.consensus.get_node()]);
+        let reports = self.relays.iter_reports(now);
+        upgraded.extend(
+            reports.filter(|(_, report)| report.rules_version >= RULES_VERSION).map(|(id, _)| id),
+        );
+        let mut relays = store.state.snapshot.topology.iter_nodes(Role::Relay);
+        // A recovering node's disk may list too few nodes.
+        !self.is_recovering()
+            && relays.all(|relay| upgraded.contains(&relay.id) || store.state.is_unenrolled(relay))
+            && store.iter_listed_nodes().filter(|node| !upgraded.contains(node)).all(|node| {
+                let heartbeat = self.peers.get_heartbeat(now, node);
+                heartbeat.is_some_and(|peer| peer.rules_version >= RULES_VERSION)
+            })
+    }
+}
+
+/// Returns whether `request` has anything that the previous release does not know.
+pub(super) fn needs_newest_rules(request: &Request) -> bool {
+    match &request.command {
+        Some(Command::Change(command)) => is_new_change(command),
+        Some(Command::RunScheduled(run)) => run.change.as_ref().is_some_and(is_new_change),
+        Some(Command::Restore(restore)) => {
+            State::decode(&restore.backup).is_ok_and(|state| state.rules_version >= RULES_VERSION)
+        }
+        _ => false,
+    }
+}
+
+fn is_new_change(command: &ChangeCommand) -> bool {
+    Change::decode(&command.change)
+        .is_ok_and(|change| change.operations.iter().any(is_new_operation))
+}
+
+fn is_new_operation(operation: &Operation) -> bool {
+    matches!(operation, Operation::SetNodeRoom(_))
+}

@@ -17,6 +17,7 @@ mod handle;
 mod http;
 mod job_pool;
 mod monitor;
+mod password_policy;
 mod previews;
 mod quality_store;
 mod recordings;

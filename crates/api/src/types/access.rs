@@ -98,7 +98,7 @@ pub struct AccountRequest {
     pub role: AccessRole,
     #[serde(default)]
     pub sites: Vec<String>,
-    /// 8 to 1,024 characters. If absent, an existing account keeps its password.
+    /// 8 to 1,024 characters, and hard to guess. If absent, an existing account keeps its password.
     pub password: Option<String>,
 }
 
@@ -134,7 +134,7 @@ pub struct AccountUpdateRequest {
     pub role: Option<AccessRole>,
     /// Empty means all.
     pub sites: Option<Vec<String>>,
-    /// 8 to 1,024 characters.
+    /// 8 to 1,024 characters, and hard to guess.
     pub password: Option<String>,
     /// A conflict unless this is the account's `version`.
     pub base_version: Option<u64>,

@@ -1,7 +1,5 @@
 //! Accounts and API tokens.
 
-use std::ops::RangeInclusive;
-
 use data_encoding::HEXLOWER;
 use quayvox_api::types::*;
 use quayvox_control::{
@@ -14,13 +12,13 @@ use tokio::task::block_in_place;
 use super::directory::require_site;
 use super::prelude::*;
 use super::{compute_expiry, to_timestamp};
+use crate::password_policy::check_password;
 use crate::secrets::{RequestSecret, hash_password};
 
 pub const API_TOKEN_PREFIX: &str = "qvt1_";
 const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
 /// The audit log puts these before the names of API tokens and headsets.
 const RESERVED_PREFIXES: [&str; 2] = [TOKEN_ACTOR_PREFIX, "headset:"];
-const PASSWORD_LENGTHS: RangeInclusive<usize> = 8..=1024;
 const ROLES: [(AccessRole, control::AccessRole); 3] = [
     (AccessRole::Viewer, control::AccessRole::Viewer),
     (AccessRole::Dispatcher, control::AccessRole::Dispatcher),
@@ -82,7 +80,7 @@ async fn update_account(
         password_hash: None,
     };
     let build_command = |secret: RequestSecret| {
-        let password_hash = hash_new_password(&secret, password.as_deref())?;
+        let password_hash = hash_new_password(&secret, &name, password.as_deref())?;
         Ok((Command::UpdateAccount(AccountUpdate { password_hash, ..update.clone() }), ()))
     };
     caller.submit_derived_command(&key, build_command).await?;
@@ -167,10 +165,10 @@ async fn submit_account(
         let message = format!("name must not start with {prefix:?}, got {name:?}");
         return Err(HttpError::invalid(message));
     }
-    let account = Account { name, role, sites, ..Account::default() };
+    let account = Account { name: name.clone(), role, sites, ..Account::default() };
     let build_command = |secret: RequestSecret| {
         let password_hash =
-            hash_new_password(&secret, request.password.as_deref())?.unwrap_or_default();
+            hash_new_password(&secret, &name, request.password.as_deref())?.unwrap_or_default();
         Ok((to_command(Account { password_hash, ..account.clone() }), ()))
     };
     caller.submit_derived_command(&request.key, build_command).await.map(drop)
@@ -191,13 +189,13 @@ pub fn resolve_account_name(state: &NodeState, name: &str) -> String {
     irregular.cloned().unwrap_or(name.into())
 }
 
-fn hash_new_password(secret: &RequestSecret, password: Option<&str>) -> HttpResult<Option<String>> {
+fn hash_new_password(
+    secret: &RequestSecret,
+    name: &str,
+    password: Option<&str>,
+) -> HttpResult<Option<String>> {
     let Some(password) = password else { return Ok(None) };
-    let length = password.chars().count();
-    if !PASSWORD_LENGTHS.contains(&length) {
-        let message = format!("password must have {PASSWORD_LENGTHS:?} characters, got {length}");
-        return Err(HttpError::invalid(message));
-    }
+    block_in_place(|| check_password(password, name)).map_err(HttpError::invalid)?;
     Ok(Some(block_in_place(|| hash_password(password, secret.derive_bytes("password salt")))))
 }
 

@@ -49,7 +49,10 @@ fn sessions_follow_the_account_and_start_without_a_majority() {
         |password| cluster.run_with_input("account set Mette --role dispatcher", password);
     let sign_in = |password| cluster.run_with_input("sign-in mette", password);
     assert_failure(set_password("short"), 1, "password must have");
+    assert_failure(set_password("P@ssw0rd"), 1, "too easy to guess");
     expect_success(set_password("first password"));
+    let weak_update = cluster.run_with_input("account update Mette --new-password", "Mette2027");
+    assert_failure(weak_update, 1, "too easy to guess");
     let session = expect_success(sign_in("first password")).trim().to_owned();
     cluster.run_line(&format!("user add Anna --token {session}"));
     assert_eq!(cluster.run_line("audit")["records"][0]["actor"], "Mette");
@@ -72,9 +75,9 @@ fn sessions_follow_the_account_and_start_without_a_majority() {
 #[test]
 fn sign_out_and_revocation_end_one_session_each() {
     let cluster = DevCluster::start(&[]);
-    expect_success(cluster.run_with_input("account set Mette --role viewer", "a password"));
+    expect_success(cluster.run_with_input("account set Mette --role viewer", "a long password"));
     let [signed_out, revoked, remaining] = [(); 3].map(|()| {
-        expect_success(cluster.run_with_input("sign-in Mette", "a password")).trim().to_owned()
+        expect_success(cluster.run_with_input("sign-in Mette", "a long password")).trim().to_owned()
     });
     cluster.run_line("backup --output backup");
     cluster.run_line(&format!("sign-out --token {signed_out}"));

@@ -41,7 +41,8 @@ fn an_explanation_keeps_its_cause_and_the_audit_names_schedules() {
 fn a_recording_right_is_granted_only_to_what_was_read() {
     let cluster = DevCluster::start(&[]);
     let put_account = |role: &str, sites: &[&str]| {
-        let body = json!({"name": "mette", "role": role, "sites": sites, "password": "12345678"});
+        let body =
+            json!({"name": "mette", "role": role, "sites": sites, "password": "a long password"});
         let accounts = cluster.post_json("/v1/accounts", body).unwrap();
         let mut accounts = accounts.as_array().unwrap().iter();
         accounts.find(|account| account["name"] == "mette").unwrap()["version"].clone()
@@ -117,7 +118,7 @@ fn quality_lists_the_time_in_which_a_site_had_no_relay() {
 fn a_recording_right_conflicts_with_a_concurrent_edit_of_its_account() {
     let cluster = DevCluster::start(&[]);
     for name in (0..100).map(|index| format!("account-{index}")) {
-        let body = json!({"name": name, "role": "viewer", "password": "12345678"});
+        let body = json!({"name": name, "role": "viewer", "password": "a long password"});
         let accounts = cluster.post_json("/v1/accounts", body).unwrap();
         let mut accounts = accounts.as_array().unwrap().iter();
         let version = &accounts.find(|account| account["name"] == name).unwrap()["version"];

@@ -8,7 +8,7 @@ use quayvox_node::pki::SigningRequest;
 
 use crate::fixture::*;
 
-pub const PASSWORD: &str = "a password";
+pub const PASSWORD: &str = "a long password";
 
 fn start_two_sites() -> DevCluster {
     let cluster = DevCluster::start(&["--sites=2", "--control-nodes=1", "--relays-per-site=1"]);

@@ -135,8 +135,8 @@ fn audit_log_explains_past_routes_and_exports_names_as_text() {
     let records =
         &cluster.run_line(&format!("audit --search SØREN --since {before_mute}"))["records"];
     assert_eq!(collect_field(records, "actor"), ["token:rostering"]);
-    expect_success(cluster.run_with_input("account set =1+1 --role admin", "long password"));
-    let session = expect_success(cluster.run_with_input("sign-in =1+1", "long password"));
+    expect_success(cluster.run_with_input("account set =1+1 --role admin", "a long password"));
+    let session = expect_success(cluster.run_with_input("sign-in =1+1", "a long password"));
     cluster.run_line(&format!("user add =A1,B1 --token {}", session.trim()));
     cluster.run_line("audit --output audit.csv");
     let csv = std::fs::read_to_string(cluster.get_path("audit.csv")).unwrap();

@@ -6,16 +6,14 @@ import shutil
 import subprocess
 import time
 
-from testbed import CONTROLS, RELAYS, format_time, run_scenario
+from testbed import CONTROLS, PASSWORD, RELAYS, format_time, run_scenario
 
 
 def rebuild_after_suspension(cluster, is_control):
     cluster.start_sites({"north": CONTROLS + RELAYS})
     cluster.run_ctl("user", "add", "Anna")
-    cluster.run_ctl(
-        "account", "add", "maria", "--role", "dispatcher", standard_input="password123\n"
-    )
-    session = cluster.run_ctl("sign-in", "maria", standard_input="password123\n").stdout.strip()
+    cluster.run_ctl("account", "add", "maria", "--role", "dispatcher", standard_input=PASSWORD)
+    session = cluster.run_ctl("sign-in", "maria", standard_input=PASSWORD).stdout.strip()
     due_at = time.time() + 20
     cluster.run_ctl(
         "--token",

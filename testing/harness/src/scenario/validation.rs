@@ -252,6 +252,11 @@ impl Scenario {
                 section.check_range("pause_ms", pause_ms, 0.0..=period_ms)?;
                 (Some(site), Some(for_s))
             }
+            StallRelays { stalled_percent, mean_stall_ms, for_s } => {
+                section.check_range("stalled_percent", stalled_percent, 0.0..=90.0)?;
+                section.check_range("mean_stall_ms", mean_stall_ms, 1.0..=100.0)?;
+                (None, Some(for_s))
+            }
             PartitionSites { site, other_site, for_s } => {
                 section.check_range("other_site", other_site, 0..=self.cluster.sites - 1)?;
                 section.require(

@@ -42,6 +42,7 @@ enum Task {
     RunStep { event_index: usize, step: Box<events::Step> },
     EndNodeFault { node_index: usize, command: NodeCommand },
     PauseSlowNode(nodes::Slowdown),
+    StallNode(Box<nodes::RandomStalls>),
     ResumeSlowNode { node_index: usize },
     UpdateNetwork,
     Unmute { user_index: usize },
@@ -153,6 +154,7 @@ impl ScenarioScheduler {
                 self.send_node_command(now, node_index, command)
             }
             Task::PauseSlowNode(slowdown) => self.pause_slow_node(now, slowdown),
+            Task::StallNode(stalls) => self.stall_node(now, stalls),
             Task::ResumeSlowNode { node_index } => self.resume_slow_node(node_index),
             Task::UpdateNetwork => self.update_network(now),
             Task::Unmute { .. } if now >= self.history.measured.end => {}

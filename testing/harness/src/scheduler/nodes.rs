@@ -3,11 +3,15 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::{Action, ClusterStatus, NodeCommand, ScenarioScheduler, Task};
+use crate::random::SeededRng;
 use crate::scenario::{ControlTarget, NodeRole};
 use crate::time::HarnessTime;
+
+const MAX_STALL_S: f64 = 0.1;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct NodeState {
@@ -24,6 +28,15 @@ pub(super) struct Slowdown {
     pub pause: Duration,
     pub period: Duration,
     pub until: HarnessTime,
+}
+
+/// Like `Slowdown`, with exponentially distributed pauses and intervals, as on a shared host.
+pub(super) struct RandomStalls {
+    pub node_index: usize,
+    pub stalled_share: f64,
+    pub mean_stall_s: f64,
+    pub until: HarnessTime,
+    pub rng: SeededRng,
 }
 
 #[derive(Clone, Copy)]
@@ -78,11 +91,35 @@ impl ScenarioScheduler {
         if now >= until {
             return;
         }
+        self.pause_live_node(node_index, until.min(now + pause));
+        self.tasks.push(now + period, Task::PauseSlowNode(slowdown));
+    }
+
+    /// Schedules the first stall after `running_since`.
+    pub(super) fn schedule_stall(
+        &mut self,
+        running_since: HarnessTime,
+        mut stalls: Box<RandomStalls>,
+    ) {
+        let mean_run_s = stalls.mean_stall_s * (1.0 / stalls.stalled_share - 1.0);
+        let run_s = mean_run_s * stalls.rng.sample::<f64, _>(rand_distr::Exp1);
+        if run_s < (stalls.until - running_since).as_secs_f64() {
+            self.tasks.push(running_since.add_seconds(run_s), Task::StallNode(stalls));
+        }
+    }
+
+    pub(super) fn stall_node(&mut self, now: HarnessTime, mut stalls: Box<RandomStalls>) {
+        let stall_s = stalls.mean_stall_s * stalls.rng.sample::<f64, _>(rand_distr::Exp1);
+        let end = stalls.until.min(now.add_seconds(stall_s.min(MAX_STALL_S)));
+        self.pause_live_node(stalls.node_index, end);
+        self.schedule_stall(end, stalls);
+    }
+
+    fn pause_live_node(&mut self, node_index: usize, until: HarnessTime) {
         if !self.nodes[node_index].is_down {
             self.actions.push_back(Action::Node { node_index, command: NodeCommand::Pause });
-            self.tasks.push(until.min(now + pause), Task::ResumeSlowNode { node_index });
+            self.tasks.push(until, Task::ResumeSlowNode { node_index });
         }
-        self.tasks.push(now + period, Task::PauseSlowNode(slowdown));
     }
 
     pub(super) fn resume_slow_node(&mut self, node_index: usize) {

@@ -223,6 +223,34 @@ fn pauses_slow_relay_for_part_of_each_period() {
 }
 
 #[test]
+fn stalls_each_relay_independently_for_its_share_of_the_time() {
+    let event =
+        "events=[{at_s=0, action='stall_relays', stalled_percent=15, mean_stall_ms=15, for_s=100}]";
+    let (history, actions) = run_scheduler(&load_scenario("demo", &[event, "duration_s=101"]), &[]);
+    let mut first_pause_times = std::collections::BTreeSet::new();
+    for (index, node) in history.population.nodes.iter().enumerate() {
+        let commands = Vec::from_iter(actions.iter().filter_map(|(time, action)| match *action {
+            Action::Node { node_index, command } if node_index == index => Some((*time, command)),
+            _ => None,
+        }));
+        if node.role != crate::scenario::NodeRole::Relay {
+            assert_eq!(commands, []);
+            continue;
+        }
+        let stalls_s = Vec::from_iter(commands.chunks(2).map(|pair| {
+            assert_eq!([pair[0].1, pair[1].1], [NodeCommand::Pause, NodeCommand::Resume]);
+            (pair[1].0 - pair[0].0).as_secs_f64()
+        }));
+        let total_s: f64 = stalls_s.iter().sum();
+        assert!((13.0..17.0).contains(&total_s), "{total_s} s");
+        assert!((880..1120).contains(&stalls_s.len()), "{} stalls", stalls_s.len());
+        assert!(stalls_s.iter().all(|stall_s| *stall_s <= 0.1001));
+        assert!(first_pause_times.insert(commands[0].0));
+    }
+    assert!(first_pause_times.len() > 1 && history.events[0].faults.is_empty());
+}
+
+#[test]
 fn restricts_user_event_to_site() {
     let event = "events=[{at_s=1, action='roam_headsets', site=1, count=200, for_s=1}]";
     let (history, actions) = run_scheduler(&load_scenario("demo", &[event]), &[]);

@@ -278,7 +278,7 @@ SUITES = {
             limit_field("election_count", "at most", 0),
             limit_field("node_recovery_ms.max", "at most", 60_000),
             limit_field("changes.batch_ms.max", "at most", 60_000),
-            limit_field("changes.mute_ms.max", "at most", 1000),
+            limit_field("changes.all_mute_ms.max", "at most", 1000),
         ]
     ),
     "wan-fallback+network.wan.capacity_mbit_s=0": Suite(

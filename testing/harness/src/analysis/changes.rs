@@ -35,15 +35,17 @@ pub(super) fn summarize_changes(index: &HistoryIndex) -> ChangeReport {
     let mut mutes = list_effects(|operation| {
         matches!(operation, OperationRecord::SetMuted { muted: true, .. })
     });
+    let all_mutes = mutes.clone();
     mutes.retain(|(revision, mute)| {
         !batches.iter().any(|(earlier, batch)| earlier < revision && mute.start < batch.end)
     });
-    let [batch_ms, mute_ms] = [batches, mutes].map(|effects| {
+    let [batch_ms, mute_ms, all_mute_ms] = [batches, mutes, all_mutes].map(|effects| {
         compute_quantiles(effects.iter().map(|(_, time)| time.end.micros_since(time.start)))
     });
     ChangeReport {
         batch_ms,
         mute_ms,
+        all_mute_ms,
         acknowledged: acknowledged.clone().count(),
         refused: refused.clone().count(),
         timed_out: changes

@@ -181,6 +181,8 @@ pub struct ChangeReport {
     /// From the request to the effect: of each `apply_batch`, and of each mute that is behind none.
     pub batch_ms: Option<Quantiles>,
     pub mute_ms: Option<Quantiles>,
+    /// The same for every mute.
+    pub all_mute_ms: Option<Quantiles>,
     pub refusal_ms: Option<Quantiles>,
     pub final_state_checked: bool,
 }

@@ -98,7 +98,7 @@ impl Report {
             ("Acknowledgement", format_quantiles(changes.ack_ms)),
             ("Effect", format_quantiles(changes.effect_ms)),
             ("Batch, from request", format_quantiles(changes.batch_ms)),
-            ("Mute, from request", format_quantiles(changes.mute_ms)),
+            ("Mute, from request", format_quantiles(changes.all_mute_ms)),
             ("Refusal", format_quantiles(changes.refusal_ms)),
             ("Emergency", format_quantiles(self.emergency_ms)),
             ("Elections", self.election_count.to_string()),

@@ -6,6 +6,7 @@ mod generator;
 mod network;
 mod overrides;
 mod shares;
+mod staged_batches;
 #[cfg(test)]
 pub(crate) mod tests;
 mod validation;

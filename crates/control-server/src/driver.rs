@@ -7,19 +7,22 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use jiff::Timestamp;
-use quayvox_control::{AlertRecorder, Control, Event, HeadsetRequests, Outcome, RequestId};
-use quayvox_node::{Clock, EventLoop, Renewal};
+use quayvox_control::{
+    AlertRecorder, Control, Event, HeadsetRequests, JobResult, Outcome, RequestId,
+};
+use quayvox_node::{Clock, EventLoop, JobPool, Renewal};
 use quayvox_protocol::distribution::{RelayReport, RelayToControl};
 use quayvox_routing::{NodeId, Role};
 use tokio::sync::oneshot;
 
 use crate::audit_archive::ArchiveStatus;
 use crate::handle::{ControlHandle, Input};
-use crate::job_pool::JobPool;
 use crate::soft_state::SoftStateThread;
 use crate::state::NodeState;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
+/// A large change is compressed while it is prepared, or while a checkpoint is encoded.
+const BACKGROUND_THREAD_COUNT: usize = 2;
 
 pub struct Driver {
     control: Control,
@@ -28,7 +31,7 @@ pub struct Driver {
     clock: Clock,
     event_loop: EventLoop,
     renewal: Renewal,
-    jobs: JobPool,
+    jobs: JobPool<JobResult>,
     soft_state: SoftStateThread,
     inputs: mpsc::Receiver<Input>,
     replies: HashMap<RequestId, oneshot::Sender<Outcome>>,
@@ -45,7 +48,7 @@ impl Driver {
         state: NodeState,
     ) -> io::Result<(Self, ControlHandle)> {
         control.offload_jobs();
-        let jobs = JobPool::spawn(&event_loop.get_waker())?;
+        let jobs = JobPool::spawn(&event_loop.get_waker(), BACKGROUND_THREAD_COUNT)?;
         let soft_state = SoftStateThread::spawn(state.soft.clone(), event_loop.get_waker())?;
         let (sender, inputs) = mpsc::channel();
         let published_state = Arc::<ArcSwap<NodeState>>::default();
@@ -79,7 +82,7 @@ impl Driver {
                 self.control.handle_job_result(self.clock.now(), result);
             }
             while let Some(job) = self.control.poll_job() {
-                self.jobs.submit_job(job);
+                self.jobs.submit_job(job.is_urgent(), || job.run());
             }
             self.publish_outputs();
             if Instant::now() >= next_housekeeping_at {
@@ -145,6 +148,7 @@ impl Driver {
         self.state.soft = self.soft_state.get_state();
         self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
+        self.state.snapshot_cache.record_large_change(Instant::now(), &self.state.replicated);
         self.state.revocation_preview = self.control.get_revocation_preview().cloned();
         self.state.soft.routes = self.state.replicated.snapshot.clone();
         self.update_clock();

@@ -15,7 +15,6 @@ mod driver;
 mod format_tests;
 mod handle;
 mod http;
-mod job_pool;
 mod monitor;
 mod password_policy;
 mod previews;

@@ -3,12 +3,15 @@
 use std::time::{Duration, Instant};
 
 use imbl::OrdMap;
+use prost::Message;
 use quayvox_control::State;
 use quayvox_routing::{Revision, Snapshot, Version};
 
 const RETENTION: Duration = Duration::from_secs(30);
 /// This many are kept whatever their age.
 const MIN_COUNT: usize = 16;
+/// In bytes. A replay takes about 0.1 ms for each KiB.
+const MIN_LARGE_DELTA_SIZE: usize = 32 << 10;
 
 #[derive(Clone, Default)]
 pub struct SnapshotCache(OrdMap<Revision, (Instant, Snapshot)>);
@@ -23,6 +26,17 @@ impl SnapshotCache {
             && now - recorded_at > RETENTION
         {
             self.0.remove(&oldest);
+        }
+    }
+
+    /// Records the routes of `state` if a large change produced them, so that no reader replays it.
+    pub fn record_large_change(&mut self, now: Instant, state: &State) {
+        if state
+            .audit
+            .last()
+            .is_some_and(|record| record.delta.encoded_len() >= MIN_LARGE_DELTA_SIZE)
+        {
+            self.record_snapshot(now, &state.snapshot);
         }
     }
 

@@ -123,6 +123,12 @@ impl Peers {
         link.is_some_and(|link| link.answered_probe >= number)
     }
 
+    /// Returns whether `connection` is one on which a peer has answered.
+    pub fn is_established(&self, connection: ConnectionId) -> bool {
+        self.connections.get(&connection).and_then(|node| self.get_connection(*node))
+            == Some(connection)
+    }
+
     /// Returns the connection on which `node` has answered.
     pub fn get_connection(&self, node: NodeId) -> Option<ConnectionId> {
         let link = self.peers.get(&node)?.link.as_ref()?;

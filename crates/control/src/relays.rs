@@ -209,6 +209,14 @@ impl Relays {
         })
     }
 
+    /// Returns the reachable relays that get each delta from this node.
+    pub fn iter_subscribers(&self, now: LocalTime) -> impl Iterator<Item = (NodeId, ConnectionId)> {
+        let links = self.links.iter().filter(move |(_, link)| {
+            link.is_subscribed && link.report.is_some_and(|(_, time)| now - time < STATUS_TIMEOUT)
+        });
+        links.map(|(relay, link)| (*relay, link.connection))
+    }
+
     pub fn send_message(&mut self, relay: NodeId, message: ControlToRelay) {
         if let Some(link) = self.links.get(&relay) {
             self.commands.push_back(TransportCommand::Send {

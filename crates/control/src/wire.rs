@@ -15,7 +15,7 @@ use raft::eraftpb::{self, EntryType, MessageType};
 use crate::agreement::HashReport;
 use crate::{Refusal, Request};
 
-const PEER_PROTOCOL_VERSION: u8 = 2;
+pub(crate) const PEER_PROTOCOL_VERSION: u8 = 2;
 
 /// One message between two control nodes.
 #[derive(Clone, PartialEq, Message)]
@@ -320,6 +320,14 @@ impl LogCommand {
     /// Returns `None` for the empty entry that starts a term.
     pub fn from_bytes(bytes: &[u8]) -> Result<Option<Self>, prost::DecodeError> {
         Ok(LogPayload::decode(bytes)?.command)
+    }
+
+    /// Returns the key of a request, without copying its change.
+    pub fn read_request_key(bytes: Bytes) -> Option<String> {
+        match LogPayload::decode(bytes).ok()?.command? {
+            Self::Request(request) => Some(request.key),
+            _ => None,
+        }
     }
 }
 

@@ -69,12 +69,17 @@ pub fn lower_thread_priority() {
     unsafe { libc::nice(NICE_INCREMENT) };
 }
 
-/// Leaves the calling thread only the time that no other thread needs, on any CPU of the process.
-pub(crate) fn set_idle_priority() {
+/// Lets the calling thread run on any CPU of the process.
+pub(crate) fn unpin_thread() {
     if let Some(cpus) = UNPINNED_CPUS.get() {
         // A failure only leaves the thread fewer CPUs.
         let _ = set_affinity(cpus);
     }
+}
+
+/// Leaves the calling thread only the time that no other thread needs, on any CPU of the process.
+pub(crate) fn set_idle_priority() {
+    unpin_thread();
     // SAFETY: zero is a valid `sched_param`, and it outlives the call.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
 }

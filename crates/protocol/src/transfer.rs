@@ -1,4 +1,5 @@
-//! Paces the messages of `TransportCommand::SendBulk`, for the real and the simulated transport.
+//! Paces the messages of `TransportCommand::SendBulk` and `SendBackground`, for the real and the
+//! simulated transport.
 //! The rate falls at a shorter queue than speech reacts to, so a transfer gets what speech leaves.
 //! Rates are in bytes per second. See `journal/bulk-transfers.md`.
 
@@ -43,6 +44,14 @@ const LOSS_WINDOW: f64 = 64.0;
 /// packets as lost that jitter has only reordered, so the second value applies.
 const MAX_LOSS_RATIOS: [f64; 2] = [0.08, 0.5];
 const REORDERING_RATE: f64 = 2.5e5;
+
+/// The `TransportCommand` that sends a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageClass {
+    Immediate,
+    Bulk,
+    Background,
+}
 
 /// What the transport appends to its stream next.
 #[derive(Debug, PartialEq, Eq)]
@@ -131,6 +140,8 @@ impl RateController {
 #[derive(Default)]
 pub struct TransferQueue {
     messages: VecDeque<Bytes>,
+    /// They wait until `messages` is empty.
+    background_messages: VecDeque<Bytes>,
     queued_size: usize,
     /// Fragments of the first message have been released.
     is_fragmenting: bool,
@@ -145,13 +156,20 @@ pub struct TransferQueue {
 
 impl TransferQueue {
     /// Returns `message` if the transport sends it at once.
-    pub fn push_message(&mut self, message: Bytes) -> Option<Bytes> {
-        if self.messages.is_empty() && message.len() <= MAX_UNPACED_SIZE {
-            return Some(message);
-        }
+    pub fn push_message(&mut self, message: Bytes, class: MessageClass) -> Option<Bytes> {
+        let is_unpaced = self.messages.is_empty() && message.len() <= MAX_UNPACED_SIZE;
+        let queue = match class {
+            MessageClass::Background => &mut self.background_messages,
+            MessageClass::Bulk if !is_unpaced => &mut self.messages,
+            MessageClass::Bulk | MessageClass::Immediate => return Some(message),
+        };
         self.queued_size += message.len();
-        self.messages.push_back(message);
+        queue.push_back(message);
         None
+    }
+
+    fn has_messages(&self) -> bool {
+        !self.messages.is_empty() || !self.background_messages.is_empty()
     }
 
     pub fn get_queued_size(&self) -> usize {
@@ -161,7 +179,7 @@ impl TransferQueue {
     /// Call it for each acknowledged packet of the connection.
     pub fn record_acknowledgement(&mut self, now: LocalTime, sent_at: LocalTime, size: usize) {
         self.unacknowledged_size = self.unacknowledged_size.saturating_sub(size);
-        let is_paced = !self.messages.is_empty() && !self.is_window_limited;
+        let is_paced = self.has_messages() && !self.is_window_limited;
         self.controller.record_round_trip(now, sent_at, if is_paced { size } else { 0 });
     }
 
@@ -185,7 +203,7 @@ impl TransferQueue {
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         let deadline =
             if self.is_window_full() { self.released_at + RESTART_TIMEOUT } else { self.paid_at };
-        (!self.messages.is_empty()).then_some(deadline)
+        self.has_messages().then_some(deadline)
     }
 
     pub fn poll_piece(&mut self, now: LocalTime) -> Option<TransferPiece> {
@@ -199,11 +217,14 @@ impl TransferQueue {
         }
         self.paid_at = self.paid_at.max(now - MAX_BURST_DURATION);
         let rate = self.controller.rate;
-        let message = self.messages.front_mut()?;
-        let (piece, size, weight) = if !self.is_fragmenting && message.len() <= MAX_UNPACED_SIZE {
-            let size = message.len();
+        let (piece, size, weight) = if self.messages.is_empty() {
+            let size = self.background_messages.front()?.len();
+            (TransferPiece::Message(self.background_messages.pop_front()?), size, 1.0)
+        } else if !self.is_fragmenting && self.messages[0].len() <= MAX_UNPACED_SIZE {
+            let size = self.messages[0].len();
             (TransferPiece::Message(self.messages.pop_front()?), size, SMALL_MESSAGE_WEIGHT)
         } else {
+            let message = &mut self.messages[0];
             let min_size = (rate * MAX_BURST_DURATION.as_secs_f64() * 2.0)
                 .clamp(MIN_FRAGMENT_SIZE, PACKET_FRAGMENT_SIZE);
             let size =

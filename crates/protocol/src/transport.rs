@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use quayvox_routing::{HeadsetId, Node, NodeId, Role, UserId};
 
+use crate::transfer::MessageClass;
+
 /// Assigned by the shell, and never reused within one run of a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -88,8 +90,21 @@ pub enum TransportCommand {
     /// Like `Send`, for a kind of message that can be large. Such messages keep their order, and
     /// yield to speech. A later `Send` may overtake them; they overtake nothing.
     SendBulk { connection: ConnectionId, message: Bytes },
+    /// For a message that fits into one packet, and is part of a long transfer. Such messages keep
+    /// their order, and are paced like those of `SendBulk`. Any later message may overtake them.
+    SendBackground { connection: ConnectionId, message: Bytes },
     /// Discards unsent messages. No further event follows for `connection`.
     Close { connection: ConnectionId },
+}
+
+impl TransportCommand {
+    pub fn get_message_class(&self) -> MessageClass {
+        match self {
+            Self::SendBulk { .. } => MessageClass::Bulk,
+            Self::SendBackground { .. } => MessageClass::Background,
+            _ => MessageClass::Immediate,
+        }
+    }
 }
 
 /// Ends the reason of a `ConnectFailed` that only new credentials can correct.

@@ -5,9 +5,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use quayvox_node::quic::Statistics;
-use quayvox_node::{Clock, EventLoop, Renewal};
+use quayvox_node::{Clock, EventLoop, JobPool, Renewal};
 use quayvox_protocol::machine::Timed;
-use quayvox_relay::{Coordinator, RelayEvent, RelayStatus, WorkerEvent};
+use quayvox_relay::{Coordinator, JobResult, RelayEvent, RelayStatus, WorkerEvent};
 use quayvox_routing::Topology;
 
 use crate::kernel_limits::KernelLimitMonitor;
@@ -34,6 +34,7 @@ pub(crate) struct CoordinatorThread {
     pub coordinator: Coordinator,
     pub clock: Clock,
     pub event_loop: EventLoop,
+    pub jobs: JobPool<JobResult>,
     pub inputs: Mailbox<CoordinatorInput>,
     pub workers: Vec<Mailbox<WorkerInput>>,
     pub revision_log: Option<RevisionLog>,
@@ -59,6 +60,7 @@ impl CoordinatorThread {
             if let Some(limits) = self.kernel_limits.sample_limits(self.clock.now()) {
                 self.coordinator.set_kernel_limits(limits);
             }
+            self.exchange_jobs();
             self.exchange_with_workers();
             while let Some(event) = self.coordinator.poll_event() {
                 if matches!(event, RelayEvent::Drained) {
@@ -84,6 +86,15 @@ impl CoordinatorThread {
         // The transport's timer is due while clients wait to be accepted.
         if self.event_loop.get_transport().poll_timeout().is_none_or(|deadline| deadline > now) {
             std::thread::sleep(delay);
+        }
+    }
+
+    fn exchange_jobs(&mut self) {
+        while let Some(result) = self.jobs.poll_result() {
+            self.coordinator.handle_job_result(self.clock.now(), result);
+        }
+        while let Some(job) = self.coordinator.poll_job() {
+            self.jobs.submit_job(job.is_urgent(), || job.run());
         }
     }
 

@@ -109,7 +109,8 @@ pub fn run_relay(config: &NodeConfig, privileges: Privileges) -> anyhow::Result<
         "relay started"
     );
     let node = credentials.topology.nodes.get(&settings.relay.node).cloned();
-    let coordinator = Coordinator::new(settings.relay, disk_state, rand::random(), clock.now());
+    let mut coordinator = Coordinator::new(settings.relay, disk_state, rand::random(), clock.now());
+    coordinator.offload_jobs();
     let topology = credentials.topology.clone();
     let renewal = Renewal::spawn(
         config.credentials.clone(),
@@ -123,6 +124,7 @@ pub fn run_relay(config: &NodeConfig, privileges: Privileges) -> anyhow::Result<
     CoordinatorThread {
         coordinator,
         clock,
+        jobs: quayvox_node::JobPool::spawn(&event_loop.get_waker(), 1)?,
         event_loop,
         inputs: mailbox,
         workers,

@@ -18,7 +18,7 @@ mod stored_topology;
 mod worker;
 
 pub use config::RelayConfig;
-pub use coordinator::Coordinator;
+pub use coordinator::{Coordinator, Job, JobResult};
 pub use counters::{Counter, Counters, DropReason};
 pub use forwarder::Forwarder;
 pub use relay::Relay;

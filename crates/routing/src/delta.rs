@@ -130,7 +130,10 @@ impl Snapshot {
             sizes_sites: assigns_right_ids,
             ..self.build_delta(change, recovery)
         };
-        let mut applied = self.advance_version(change, delta)?;
+        Ok(self.clear_unused_flags(self.advance_version(change, delta)?))
+    }
+
+    fn clear_unused_flags(&self, mut applied: Applied) -> Applied {
         // A change that edits no right has one encoding, whatever `assigns_right_ids` is.
         applied.delta.assigns_right_ids &= !applied.affected.slices.is_empty();
         let has_spares = |snapshot: &Snapshot| {
@@ -138,7 +141,78 @@ impl Snapshot {
         };
         applied.delta.sizes_sites &=
             applied.affected.topology && (has_spares(self) || has_spares(&applied.snapshot));
-        Ok(applied)
+        applied
+    }
+
+    /// Returns the effect of `retained`, which is a part of a [`Remainder`], and may be empty.
+    pub fn apply_remainder(
+        &self,
+        retained: &Change,
+        recovery: Option<RecoveryUpdate>,
+    ) -> Result<Applied, ApplyChangeError> {
+        let delta = Delta { assigns_right_ids: true, ..self.build_delta(retained, recovery) };
+        self.advance_version(retained, delta)
+    }
+
+    /// Returns what [`Self::apply_requested_change`] does for the whole change, without the
+    /// operations of `remainder` that `partial`, a result of [`Self::apply_remainder`], omits. It
+    /// updates `usage`, which is that of the prepared routes. Returns `None` if the change must
+    /// apply unprepared, as when it may exceed a limit.
+    pub fn complete_change(
+        &self,
+        prepared: PreparedChange,
+        remainder: &Remainder,
+        partial: &Applied,
+        usage: &mut Usage,
+    ) -> Option<Applied> {
+        let retained = partial.delta.decode_change().ok()?;
+        let change = prepared.encode_retained(remainder, &retained);
+        let delta = Delta { change, sizes_sites: true, ..partial.delta.clone() };
+        let snapshot = self.merge_prepared(
+            prepared,
+            (remainder, &retained),
+            &partial.snapshot,
+            &delta,
+            Some(usage),
+        )?;
+        Some(self.clear_unused_flags(Applied { affected: snapshot.diff(self), snapshot, delta }))
+    }
+
+    fn merge_prepared(
+        &self,
+        prepared: PreparedChange,
+        (remainder, retained): (&Remainder, &Change),
+        partial: &Self,
+        delta: &Delta,
+        usage: Option<&mut Usage>,
+    ) -> Option<Self> {
+        let operation_count = records::split_operations(&delta.change).count();
+        let has_site_edit = prepared.has_site_edit(remainder)
+            || retained.operations.iter().any(Operation::affects_site_sizes);
+        (operation_count > 0).then_some(())?;
+        let mut snapshot =
+            prepared.merge_results(remainder, [self, partial], |before, after| {
+                usage.is_none_or(|usage| usage.try_advance(before, after))
+            })?;
+        snapshot.hash = self.hash.extend_with(&delta.change);
+        if delta.sizes_sites {
+            snapshot.size_sites(operation_count, has_site_edit, self.users.len());
+        }
+        Some(snapshot)
+    }
+
+    /// Takes the item of `prepared` that `delta` commits, if any, and returns the next snapshot.
+    fn try_prepared(&self, delta: &Delta, prepared: &mut Vec<PreparedChange>) -> Option<Self> {
+        let (index, remainder) = prepared.iter().enumerate().find_map(|(index, prepared)| {
+            Some((index, prepared.select_committed_remainder(self, &delta.change)?))
+        })?;
+        let prepared = prepared.remove(index);
+        // Without the flag, the change either edits no right, or predates their ids.
+        (delta.assigns_right_ids || !prepared.edits_rights()).then_some(())?;
+        let (change, mut partial) = (Bytes::new(), self.clone());
+        let step = Delta { change, sizes_sites: false, ..delta.clone() };
+        partial.advance_in_place(&remainder.change, &step).ok()?;
+        self.merge_prepared(prepared, (&remainder, &remainder.change), &partial, delta, None)
     }
 
     /// Returns the next version with the same routes, whose delta carries only `recovery`.
@@ -167,10 +241,22 @@ impl Snapshot {
 
     /// Applies all of `deltas` or none, and copies each shared part once.
     pub fn apply_deltas(&self, deltas: &[Delta]) -> Result<AppliedBatch, ApplyDeltaError> {
+        self.apply_prepared_deltas(deltas, &mut Vec::new())
+    }
+
+    /// Has the result of [`Self::apply_deltas`]. It uses up the items of `prepared` that it commits.
+    pub fn apply_prepared_deltas(
+        &self,
+        deltas: &[Delta],
+        prepared: &mut Vec<PreparedChange>,
+    ) -> Result<AppliedBatch, ApplyDeltaError> {
         let (mut snapshot, mut intermediate_revisions) = (self.clone(), Vec::new());
         for delta in deltas {
             snapshot.check_base(delta)?;
-            snapshot.advance_in_place(&delta.decode_change()?, delta)?;
+            match snapshot.try_prepared(delta, prepared) {
+                Some(next) => snapshot = next,
+                None => snapshot.advance_in_place(&delta.decode_change()?, delta)?,
+            }
             intermediate_revisions.push((snapshot.revision, snapshot.hash));
         }
         intermediate_revisions.pop();
@@ -206,7 +292,8 @@ impl Snapshot {
             let user_count = self.users.len();
             self.apply_operations(&change.operations, delta.assigns_right_ids)?;
             if delta.sizes_sites {
-                self.size_sites(&change.operations, user_count);
+                let has_site_edit = change.operations.iter().any(Operation::affects_site_sizes);
+                self.size_sites(change.operations.len(), has_site_edit, user_count);
             }
         }
         Ok(())

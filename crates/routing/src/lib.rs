@@ -16,6 +16,7 @@ mod entities;
 mod gate;
 mod ids;
 mod losses;
+mod name_index;
 mod names;
 mod numbers;
 pub mod operation;
@@ -41,6 +42,7 @@ pub use delta::{Applied, AppliedBatch, ApplyDeltaError, Delta};
 pub use description::{describe_operation, summarize_operations};
 pub use editor::{
     ApplyChangeError, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, MAX_PATCH_SIZE, OperationError,
+    PreparedChange, Remainder,
 };
 pub use entities::{Call, Channel, ChannelSlice, PatchLink, Speaker, User, UserKind};
 pub use gate::{Denial, Route, SpeakRight, Verdict, evaluate_gate};

@@ -63,8 +63,8 @@ impl User {
 impl Snapshot {
     /// `name` is [`User::name`], or the result of [`qualify_name`].
     pub fn find_user(&self, name: &str) -> Option<&Arc<User>> {
-        if let Some(id) = self.user_ids.get(fold_name(name).as_str()) {
-            return self.users.get(id);
+        if let Some(id) = self.user_ids.get(&fold_name(name)) {
+            return self.users.get(&id);
         }
         let (plain_name, number) = split_qualified_name(name)?;
         let user = self.find_user_by_number(number)?;
@@ -72,17 +72,15 @@ impl Snapshot {
     }
 
     pub fn find_user_by_number(&self, number: &str) -> Option<&Arc<User>> {
-        let id = self.number_ids.get(fold_number(number).as_str());
-        self.users.get(id.filter(|_| !number.trim().is_empty())?)
+        let id = self.number_ids.get(&fold_number(number));
+        self.users.get(&id.filter(|_| !number.trim().is_empty())?)
     }
 
     /// Returns each user whose [`User::get_plain_name`] is `plain_name`.
     pub fn collect_namesakes(&self, plain_name: &str) -> Vec<&Arc<User>> {
         let key = fold_name(plain_name);
-        let [start, end] = ['(', ')'].map(|bound| Arc::<str>::from(format!("{key} {bound}")));
-        let qualified = self.user_ids.range(start..end).map(|(_, id)| id);
-        let ids = self.user_ids.get(key.as_str()).into_iter().chain(qualified);
-        ids.map(|id| &self.users[id])
+        let ids = self.user_ids.collect_qualified(&key).into_iter();
+        ids.map(|id| &self.users[&id])
             .filter(|user| fold_name(user.get_plain_name()) == key)
             .collect()
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
 
+use crate::name_index::NameIndex;
 use crate::*;
 
 /// Identifies a snapshot's whole history: SHA-256 of the previous hash and the change.
@@ -55,9 +56,9 @@ pub struct Snapshot {
     /// Includes the calls, which `iter_channels` omits.
     pub channels: OrdMap<ChannelId, Arc<Channel>>,
     pub recovery: RecoveryData,
-    pub(crate) user_ids: OrdMap<Arc<str>, UserId>,
-    pub(crate) number_ids: OrdMap<Arc<str>, UserId>,
-    pub(crate) channel_ids: OrdMap<Arc<str>, ChannelId>,
+    pub(crate) user_ids: NameIndex<UserId>,
+    pub(crate) number_ids: NameIndex<UserId>,
+    pub(crate) channel_ids: NameIndex<ChannelId>,
     pub(crate) patched_channels: OrdSet<ChannelId>,
     pub(crate) browser_users: OrdSet<UserId>,
     pub(crate) created: records::CreatedCounts,
@@ -140,7 +141,7 @@ impl Snapshot {
     }
 
     pub fn find_channel(&self, name: &str) -> Option<&Arc<Channel>> {
-        self.channels.get(self.channel_ids.get(fold_name(name).as_str())?)
+        self.channels.get(&self.channel_ids.get(&fold_name(name))?)
     }
 
     pub fn is_enrolled(&self, user: UserId, headset: HeadsetId) -> bool {
@@ -179,8 +180,9 @@ impl Snapshot {
 
     /// Returns the channels that `user` hears only through a patch, in id order. Together with the
     /// user's own, a view has at most [`MAX_CHANNELS_PER_USER`].
-    fn collect_patched_channels(&self, user: &User) -> Vec<ChannelId> {
-        let links = self.iter_user_channels(user).flat_map(|channel| &channel.patches);
+    pub(crate) fn collect_patched_channels(&self, user: &User) -> Vec<ChannelId> {
+        let patched = user.channels.iter().filter(|id| self.patched_channels.contains(*id));
+        let links = patched.flat_map(|id| &self.channels[id].patches);
         let ids = BTreeSet::from_iter(links.map(|link| link.channel)).into_iter();
         ids.filter(|id| !user.channels.contains(id) && self.channels.contains_key(id))
             .take(MAX_CHANNELS_PER_USER.saturating_sub(user.channels.len()))

@@ -121,7 +121,8 @@ impl<Host: Copy + Ord> VirtualNetwork<Host> {
         let (hosts, event) = match command {
             TransportCommand::Connect { peer, address } => return Some((peer, address)),
             TransportCommand::Send { connection, message }
-            | TransportCommand::SendBulk { connection, message } => {
+            | TransportCommand::SendBulk { connection, message }
+            | TransportCommand::SendBackground { connection, message } => {
                 (self.get_hosts(connection), TransportEvent::Message { connection, message })
             }
             TransportCommand::Close { connection } => {

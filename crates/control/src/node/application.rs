@@ -10,10 +10,11 @@ use raft::eraftpb::Entry;
 use super::commit_times::AppliedChange;
 use super::consensus::stop_replica;
 use super::jobs::{JobOutput, Jobs};
+use super::large_requests::{LargeRequests, MIN_STAGED_SIZE};
 use crate::agreement::RevisionHash;
 use crate::store::Store;
 use crate::wire::{LogCommand, LogPosition};
-use crate::{Config, State};
+use crate::{Config, PreparedRequest, State};
 
 #[derive(Default)]
 pub(super) struct Application {
@@ -48,6 +49,7 @@ fn apply_batch(
     state: State,
     hashed: HashedSnapshot,
     entries: VecDeque<Entry>,
+    mut prepared: Option<PreparedRequest>,
     end_revision: Option<Revision>,
 ) -> AppliedBatch {
     let mut batch = AppliedBatch { state, hashed, remaining: entries, ..AppliedBatch::default() };
@@ -57,7 +59,7 @@ fn apply_batch(
         match LogCommand::from_bytes(&entry.context) {
             Ok(Some(LogCommand::Request(request))) => {
                 // The state keeps the result under the request's key.
-                let _ = state.apply_request(&request);
+                let _ = state.apply_prepared_request(&request, prepared.take());
                 let (position, revision) = (batch.position, state.snapshot.revision);
                 if revision != base {
                     let request_time_ms = request.time_ms;
@@ -126,18 +128,30 @@ impl Application {
         now: LocalTime,
         store: &Store,
         end_revision: Option<Revision>,
+        large_requests: &mut LargeRequests,
         jobs: &mut Jobs,
     ) {
         if !self.is_applying && (self.hashed.is_none() || !self.committed.is_empty()) {
             self.is_applying = true;
             let state = store.state.clone();
             if let Some(hashed) = self.hashed.clone() {
-                let entries = std::mem::take(&mut self.committed);
-                jobs.start_job(move || {
-                    JobOutput::Applied(apply_batch(state, hashed, entries, end_revision).into())
+                // A large entry is a batch by itself, so that no earlier entry waits for it.
+                let is_small = |entry: &&Entry| entry.context.len() < MIN_STAGED_SIZE;
+                let small_count = self.committed.iter().take_while(is_small).count();
+                let entries = VecDeque::from_iter(self.committed.drain(..small_count.max(1)));
+                let large = entries.front().filter(|_| small_count == 0);
+                let key =
+                    large.and_then(|entry| LogCommand::read_request_key(entry.context.clone()));
+                let prepared = key.and_then(|key| large_requests.take_prepared(&key));
+                jobs.start_urgent_job(move || {
+                    JobOutput::Applied(
+                        apply_batch(state, hashed, entries, prepared, end_revision).into(),
+                    )
                 });
             } else {
-                jobs.start_job(|| JobOutput::Hashed(HashedSnapshot::new(state.snapshot).into()));
+                jobs.start_urgent_job(|| {
+                    JobOutput::Hashed(HashedSnapshot::new(state.snapshot).into())
+                });
             }
         }
         if !self.is_compacting

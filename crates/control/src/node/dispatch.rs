@@ -31,6 +31,7 @@ impl Timed for Control {
         }
         self.next_tick_at = now + TICK_INTERVAL;
         self.tick_connections();
+        self.large_requests.staging.handle_tick(now);
         if let Some(operation) = self.agreement.poll_write() {
             // A replay reaches the signed revision only with the commit index.
             self.consensus.write_metadata();
@@ -66,6 +67,11 @@ impl Persistent for Control {
 impl MessageEndpoint for Control {
     fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
         self.now = now;
+        let accepts_offer = |connection| self.peers.is_established(connection);
+        let Some(event) = self.large_requests.staging.filter_event(now, event, accepts_offer)
+        else {
+            return self.process_pending_work();
+        };
         let (local, store) = (self.consensus.get_node(), self.consensus.get_store());
         match event {
             TransportEvent::Connected { connection, peer, address, is_initiator, .. } => match peer
@@ -119,7 +125,9 @@ impl MessageEndpoint for Control {
     }
 
     fn poll_transport(&mut self) -> Option<TransportCommand> {
-        self.peers.commands.pop_front().or_else(|| self.relays.commands.pop_front())
+        let command = self.peers.commands.pop_front().or_else(|| self.relays.commands.pop_front());
+        let staging = &mut self.large_requests.staging;
+        command.map(|command| staging.translate_command(command)).or_else(|| staging.poll_command())
     }
 }
 
@@ -135,7 +143,13 @@ impl Control {
             }
             let (store, end_revision) =
                 (self.consensus.get_store(), self.agreement.get_stored_revision());
-            self.application.start_jobs(self.now, store, end_revision, &mut self.jobs);
+            self.application.start_jobs(
+                self.now,
+                store,
+                end_revision,
+                &mut self.large_requests,
+                &mut self.jobs,
+            );
             if self.recovery.finish_if_caught_up(&mut self.consensus) {
                 let (node, revision) =
                     (self.consensus.get_node(), self.get_state().snapshot.revision);
@@ -144,6 +158,7 @@ impl Control {
                 self.peers.broadcast_heartbeat(self.now, self.build_heartbeat());
             }
             self.compare_hashes();
+            self.advance_large_requests();
             self.advance_requests();
             self.advance_proposer();
             if !self.jobs.is_offloaded
@@ -462,7 +477,18 @@ impl Control {
             Some(JobOutput::Fetched(applied_index, Some(fetched))) => {
                 self.revocations.install_state(applied_index, *fetched)
             }
-            Some(JobOutput::Fetched(_, None)) | None => {}
+            Some(JobOutput::Staging(output)) => {
+                let (recipients, store) =
+                    (self.list_staging_recipients(), self.consensus.get_store());
+                self.large_requests.finish_job(
+                    self.now,
+                    output,
+                    &store.state,
+                    &recipients,
+                    &mut self.jobs,
+                );
+            }
+            Some(JobOutput::Fetched(_, None) | JobOutput::Dropped) | None => {}
         }
     }
 
@@ -500,6 +526,18 @@ impl Control {
         for key in &batch.keys {
             self.proposer.finish_key(key);
             self.requests.finish_key(key, committed);
+        }
+    }
+
+    fn advance_large_requests(&mut self) {
+        if self.large_requests.is_idle() {
+            return;
+        }
+        let (recipients, is_ready) = (self.list_staging_recipients(), self.is_ready());
+        self.large_requests.advance_staging(self.now, &recipients, &mut self.jobs);
+        while let Some((request, origin)) = self.large_requests.poll_request(self.now, is_ready) {
+            let id = self.add_write_request(request);
+            self.large_requests.record_forwarding(id, origin);
         }
     }
 

@@ -8,12 +8,14 @@ use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{HashedSnapshot, Revision};
 
 use super::application::AppliedBatch;
+use super::large_requests::StagingOutput;
 use super::revocation_fetcher::FetchedState;
 use super::verification::CheckedUpdate;
 use crate::checkpoint::DiskCheckpoint;
 use crate::wire::PeerMessage;
 
 pub struct Job {
+    is_urgent: bool,
     generation: u64,
     compute: Box<dyn FnOnce() -> JobOutput + Send>,
 }
@@ -32,9 +34,16 @@ pub(super) enum JobOutput {
     Checked(Box<CheckedUpdate>),
     /// With the log index of the copied state. `None` if the update failed verification.
     Fetched(u64, Option<Box<FetchedState>>),
+    Staging(StagingOutput),
+    Dropped,
 }
 
 impl Job {
+    /// Returns whether each later change waits for this job.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
     pub fn run(self) -> JobResult {
         JobResult { generation: self.generation, output: (self.compute)() }
     }
@@ -50,7 +59,22 @@ pub(super) struct Jobs {
 
 impl Jobs {
     pub fn start_job(&mut self, compute: impl FnOnce() -> JobOutput + Send + 'static) {
-        self.queue.push_back(Job { generation: self.generation, compute: Box::new(compute) });
+        self.push_job(false, Box::new(compute));
+    }
+
+    pub fn start_urgent_job(&mut self, compute: impl FnOnce() -> JobOutput + Send + 'static) {
+        self.push_job(true, Box::new(compute));
+    }
+
+    pub fn drop_in_background(&mut self, value: impl Send + 'static) {
+        self.start_job(move || {
+            drop(value);
+            JobOutput::Dropped
+        });
+    }
+
+    fn push_job(&mut self, is_urgent: bool, compute: Box<dyn FnOnce() -> JobOutput + Send>) {
+        self.queue.push_back(Job { is_urgent, generation: self.generation, compute });
     }
 
     pub fn poll_job(&mut self) -> Option<Job> {
@@ -63,8 +87,9 @@ impl Jobs {
 
     /// Returns `None` for a cancelled job.
     pub fn accept_result(&self, result: JobResult) -> Option<JobOutput> {
-        // A signed snapshot stays valid when the state is replaced.
-        let is_signed = matches!(result.output, JobOutput::RelaySnapshot(..));
-        (is_signed || result.generation == self.generation).then_some(result.output)
+        // These stay valid when the state is replaced.
+        let is_lasting =
+            matches!(result.output, JobOutput::RelaySnapshot(..) | JobOutput::Staging(_));
+        (is_lasting || result.generation == self.generation).then_some(result.output)
     }
 }

@@ -12,6 +12,7 @@ mod election_timer;
 mod expulsion;
 mod jobs;
 mod lag;
+mod large_requests;
 mod leadership;
 mod membership;
 mod proposer;
@@ -38,6 +39,7 @@ use expulsion::Expulsion;
 use jobs::Jobs;
 pub use jobs::{Job, JobResult};
 use lag::LagDetector;
+use large_requests::{LargeRequests, Recipients};
 use leadership::Leadership;
 use membership::Membership;
 use proposer::Proposer;
@@ -90,6 +92,7 @@ pub struct Control {
     leadership: Option<Leadership>,
     proposer: Proposer,
     requests: Requests,
+    large_requests: LargeRequests,
     removals: Removals,
     jobs: Jobs,
     addresses: Addresses,
@@ -128,6 +131,7 @@ impl Control {
             leadership: None,
             proposer: Proposer::default(),
             requests: Requests::new(rng.random()),
+            large_requests: LargeRequests::default(),
             removals: Removals::default(),
             jobs: Jobs::default(),
             addresses: Addresses::new(config.topology),
@@ -156,26 +160,37 @@ impl Control {
             }
             request.rules_version = request.rules_version.min(upgrade::PREVIOUS_RULES_VERSION);
         }
+        self.now = now;
+        let id = if LargeRequests::is_large(&request) && self.is_ready() {
+            let id = self.requests.allocate_id();
+            self.large_requests.delay_request(now, id, request, &mut self.jobs);
+            id
+        } else {
+            self.add_write_request(request)
+        };
+        self.process_pending_work();
+        id
+    }
+
+    fn add_write_request(&mut self, request: Request) -> RequestId {
         let may_remove_node = proposer::may_alter_nodes(&request);
-        let id = self.add_request(now, Some(request));
+        let id = self.requests.add_request(self.now, Some(request));
         self.removals.request_ids.extend(may_remove_node.then_some(id));
         id
     }
 
     /// After its acknowledgement, `get_state` includes each change acknowledged before this call.
     pub fn submit_read(&mut self, now: LocalTime) -> RequestId {
-        self.add_request(now, None)
-    }
-
-    fn add_request(&mut self, now: LocalTime, request: Option<Request>) -> RequestId {
         self.now = now;
-        let id = self.requests.add_request(now, request);
+        let id = self.requests.add_request(now, None);
         self.process_pending_work();
         id
     }
 
     pub fn poll_response(&mut self) -> Option<Response> {
-        self.removals.poll_response(self.now, self.consensus.get_store(), &mut self.requests)
+        let store = self.consensus.get_store();
+        let response = self.removals.poll_response(self.now, store, &mut self.requests)?;
+        Some(self.large_requests.translate_response(self.now, response))
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -370,6 +385,23 @@ impl Control {
             needs_backup: self.recovery.needs_backup(node, &self.peers),
             refusal: self.get_readiness().find_refusal(),
         }
+    }
+
+    fn list_staging_recipients(&self) -> Recipients {
+        let nodes = &self.get_state().snapshot.topology.nodes;
+        let get_site = |node: NodeId| nodes.get(&node).map(|node| node.site);
+        let peers = self.peers.iter_heartbeats(self.now).filter(|(_, peer)| !peer.is_recovering);
+        let mut recipients = Recipients {
+            peers: peers.filter_map(|(node, _)| self.peers.get_connection(node)).collect(),
+            ..Recipients::default()
+        };
+        for (relay, connection) in self.relays.iter_subscribers(self.now) {
+            match get_site(relay) == get_site(self.consensus.get_node()) {
+                true => recipients.local_relays.push(connection),
+                false => recipients.remote_relays.push(connection),
+            }
+        }
+        recipients
     }
 
     fn build_relay_contact(&self) -> Option<RelayContact> {

@@ -95,10 +95,14 @@ impl Requests {
         self.responses.pop_front()
     }
 
+    pub fn allocate_id(&mut self) -> RequestId {
+        self.next_id += 1;
+        RequestId(self.next_id - 1)
+    }
+
     /// `request` is `None` for a read barrier.
     pub fn add_request(&mut self, now: LocalTime, request: Option<Request>) -> RequestId {
-        let id = self.next_id;
-        self.next_id += 1;
+        let RequestId(id) = self.allocate_id();
         self.rate_window.1 += 1;
         let has_valid_size = request.as_ref().is_none_or(|request| {
             (1..=MAX_KEY_LENGTH).contains(&request.key.len())

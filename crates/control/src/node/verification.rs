@@ -387,7 +387,7 @@ impl Verification {
         let verify_update = move || {
             let (deltas, topology) = match update.apply_verified(Some(&base), &*keyring) {
                 Ok(verified) => (
-                    verified.steps.map(|(deltas, _)| deltas.to_vec()).unwrap_or_default(),
+                    verified.steps.map(|(deltas, _)| deltas).unwrap_or_default(),
                     verified.head.topology.clone(),
                 ),
                 Err(VerifyUpdateError::Unsigned) if accepts_unsigned => match &update.snapshot {

@@ -10,7 +10,7 @@ use super::alert_log::AlertEvent;
 use super::changes::prepare_change;
 use super::digests::{compute_fingerprint, digest_key};
 use super::enrolments::build_revocations;
-use super::inverse::build_inverse;
+use super::inverse::InverseParts;
 use super::keys::KeyResult;
 use super::revocations::build_recovery_update;
 use super::validation::{reject_as_invalid, reject_as_missing};
@@ -35,10 +35,19 @@ impl State {
     }
 
     pub fn apply_request(&mut self, request: &Request) -> CommandResult {
+        self.apply_prepared_request(request, None)
+    }
+
+    /// Has the result of [`Self::apply_request`], whatever `prepared` is.
+    pub fn apply_prepared_request(
+        &mut self,
+        request: &Request,
+        prepared: Option<PreparedRequest>,
+    ) -> CommandResult {
         self.record_rules_version(request);
         self.find_result(request).unwrap_or_else(|| {
             let decoded = replay::remove_ignored_fields(request);
-            let result = self.run_atomically(|state| state.execute_command(&decoded));
+            let result = self.run_atomically(|state| state.execute_command(&decoded, prepared));
             let result = result.map(|()| self.snapshot.revision);
             let stored =
                 KeyResult { fingerprint: compute_fingerprint(request), result: result.clone() };
@@ -78,7 +87,11 @@ impl State {
         edit(self).inspect_err(|_| *self = before)
     }
 
-    fn execute_command(&mut self, request: &Request) -> EditResult {
+    fn execute_command(
+        &mut self,
+        request: &Request,
+        prepared: Option<PreparedRequest>,
+    ) -> EditResult {
         let Request { actor, credential, session_id, session_start, .. } = request;
         // An entry from format 2 has no `session_start`, and so is subject to no cutoff.
         let session_start = session_start.map_or(Revision::new(u32::MAX, u64::MAX), Revision::from);
@@ -97,7 +110,7 @@ impl State {
         schedules.extend_reports(&request.superseded_reports);
         let (mut is_revocation, mut cancelled) = (false, None);
         let mut summary = match command {
-            Command::Change(command) => return self.execute_change(request, command),
+            Command::Change(command) => return self.execute_prepared(request, command, prepared),
             Command::RedeemEnrolmentToken(redemption) => {
                 return self.redeem_token(request, redemption);
             }
@@ -116,7 +129,7 @@ impl State {
                 self.publish_revocation(request);
                 return Ok(());
             }
-            Command::RunScheduled(run) => return self.run_schedule(request, run),
+            Command::RunScheduled(run) => return self.run_schedule(request, run, prepared),
             Command::Restore(restore) => {
                 *self = match request.has_rule(Rule::CurrentCommands) {
                     true => backup_merge::build_restored_state(self, request, restore)?,
@@ -216,6 +229,17 @@ impl State {
             self.record_cancellation(&schedule, request.time_ms);
         }
         Ok(())
+    }
+
+    fn execute_prepared(
+        &mut self,
+        request: &Request,
+        command: &ChangeCommand,
+        prepared: Option<PreparedRequest>,
+    ) -> EditResult {
+        let committed =
+            prepared.and_then(|prepared| self.commit_prepared(request, command, prepared));
+        committed.map_or_else(|| self.execute_change(request, command), Ok)
     }
 
     fn execute_change(&mut self, request: &Request, command: &ChangeCommand) -> EditResult {
@@ -321,7 +345,12 @@ impl State {
         self.execute_change(request, &ChangeCommand::new(&change))
     }
 
-    fn run_schedule(&mut self, request: &Request, run: &ScheduledRun) -> EditResult {
+    fn run_schedule(
+        &mut self,
+        request: &Request,
+        run: &ScheduledRun,
+        prepared: Option<PreparedRequest>,
+    ) -> EditResult {
         let ScheduledRun {
             id,
             change,
@@ -349,7 +378,7 @@ impl State {
         if let Some(change) = change {
             let (actor, sites) = (schedule.actor.clone(), schedule.sites.clone());
             let request = Request { actor, sites, ..request.clone() };
-            match self.execute_change(&request, &change) {
+            match self.execute_prepared(&request, &change, prepared) {
                 Ok(()) => result.version = Some(self.snapshot.revision.version.0),
                 Err(rejection) if rejection.kind() == RejectionKind::Conflict => {
                     return Err(rejection);
@@ -386,9 +415,17 @@ impl State {
     }
 
     pub(super) fn install_change(&mut self, request: &Request, applied: Applied) {
+        let inverse = InverseParts::new(request, &self.snapshot, &applied);
+        self.install_with_inverse(request, applied, inverse.and_then(InverseParts::into_bytes));
+    }
+
+    pub(super) fn install_with_inverse(
+        &mut self,
+        request: &Request,
+        applied: Applied,
+        inverse: Option<Bytes>,
+    ) {
         let before = &self.snapshot;
-        let inverse =
-            build_inverse(request, before, &applied).map(|inverse| inverse.encode().into());
         if applied.affected.topology {
             let nodes = before.topology.nodes.keys().copied();
             self.removed_nodes

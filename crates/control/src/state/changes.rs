@@ -111,7 +111,7 @@ pub(super) fn check_enrolments_and_nodes(
 }
 
 /// Fails if a change that committed after the risk check of `command` has given it a new risk.
-fn check_losses(
+pub(super) fn check_losses(
     command: &ChangeCommand,
     before: &Snapshot,
     applied: &Applied,

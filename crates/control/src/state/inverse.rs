@@ -1,33 +1,79 @@
 //! Derives the change that undoes another.
 
+use bytes::Bytes;
 use quayvox_routing::operation::*;
-use quayvox_routing::{Applied, Channel, ChannelId, SiteId, Snapshot, User, UserId, UserKind};
+use quayvox_routing::{
+    Applied, Channel, ChannelId, Remainder, SiteId, Snapshot, User, UserId, UserKind,
+};
 
 use super::changes::has_topology_edit;
 use crate::{Request, Rule};
 
-/// Returns `None` if there is nothing to undo, or if the change altered a site, a node, a badge or a
-/// headset: certificates are bound to ids, which are never reused. Only its headset restores a
-/// sign-in or a call.
-pub(super) fn build_inverse(
-    request: &Request,
-    before: &Snapshot,
-    applied: &Applied,
-) -> Option<Change> {
-    if has_topology_edit(request, applied) {
-        return None;
+/// The encoded operations of one [`Phase`]: those for channels, and then each user's in id order.
+#[derive(Default)]
+struct EncodedPhase {
+    bytes: Vec<u8>,
+    /// The owner and the end offset of each operation. A channel's has no owner.
+    ends: Vec<(Option<UserId>, usize)>,
+}
+
+impl EncodedPhase {
+    fn iter_operations(&self) -> impl Iterator<Item = (Option<UserId>, &[u8])> {
+        let starts = [0].into_iter().chain(self.ends.iter().map(|(_, end)| *end));
+        starts.zip(&self.ends).map(|(start, (owner, end))| (*owner, &self.bytes[start..*end]))
     }
-    let after = &applied.snapshot;
-    let mut builder = InverseBuilder { before, after, phases: Default::default() };
-    for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
-        builder.revert_channel(*id);
-        builder.revert_patch(*id, request.has_rule(Rule::PatchInverses));
+}
+
+pub(super) struct InverseParts([EncodedPhase; 5]);
+
+impl InverseParts {
+    /// Returns `None` if the change altered a site, a node, a badge or a headset: certificates are
+    /// bound to ids, which are never reused. Only its headset restores a sign-in or a call.
+    pub fn new(request: &Request, before: &Snapshot, applied: &Applied) -> Option<Self> {
+        if has_topology_edit(request, applied) {
+            return None;
+        }
+        let after = &applied.snapshot;
+        let mut builder = InverseBuilder { before, after, user: None, phases: Default::default() };
+        for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
+            builder.revert_channel(*id);
+            builder.revert_patch(*id, request.has_rule(Rule::PatchInverses));
+        }
+        for id in &applied.affected.users {
+            builder.user = Some(*id);
+            builder.revert_user(*id)?;
+        }
+        Some(Self(builder.phases))
     }
-    for id in &applied.affected.users {
-        builder.revert_user(*id)?;
+
+    /// Returns the encoded change; `None` if there is nothing to undo.
+    pub fn into_bytes(self) -> Option<Bytes> {
+        wrap_change(self.0.map(|phase| phase.bytes).concat())
     }
-    let change: Change = builder.phases.into_iter().flatten().collect();
-    (!change.operations.is_empty()).then_some(change)
+
+    /// Like [`Self::into_bytes`] for a whole change. `self` is the inverse of its prepared
+    /// operations, and `other` that of its `remainder`.
+    pub fn merge_parts(self, other: &Self, remainder: &Remainder) -> Option<Bytes> {
+        let size = self.0.iter().chain(&other.0).map(|phase| phase.bytes.len()).sum();
+        let mut bytes = Vec::with_capacity(size);
+        for (prepared, other) in self.0.iter().zip(&other.0) {
+            let mut others = other.iter_operations().peekable();
+            for (owner, operation) in prepared.iter_operations() {
+                while let Some((_, earlier)) = others.next_if(|(other, _)| *other < owner) {
+                    bytes.extend_from_slice(earlier);
+                }
+                if owner.is_some_and(|user| !remainder.has_user(user)) {
+                    bytes.extend_from_slice(operation);
+                }
+            }
+            others.for_each(|(_, operation)| bytes.extend_from_slice(operation));
+        }
+        wrap_change(bytes)
+    }
+}
+
+fn wrap_change(encoded: Vec<u8>) -> Option<Bytes> {
+    (!encoded.is_empty()).then(|| encoded.into())
 }
 
 /// Ordered so that a name is free before it is reused, and exists before it is referred to.
@@ -42,12 +88,16 @@ enum Phase {
 struct InverseBuilder<'a> {
     before: &'a Snapshot,
     after: &'a Snapshot,
-    phases: [Vec<Operation>; 5],
+    /// The user who is being reverted.
+    user: Option<UserId>,
+    phases: [EncodedPhase; 5],
 }
 
 impl InverseBuilder<'_> {
     fn push(&mut self, phase: Phase, operation: impl Into<Operation>) {
-        self.phases[phase as usize].push(operation.into());
+        let EncodedPhase { bytes, ends } = &mut self.phases[phase as usize];
+        operation.into().append_to(bytes);
+        ends.push((self.user, bytes.len()));
     }
 
     /// Frees a name that another entity gets back, as when two have swapped names.

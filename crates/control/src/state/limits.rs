@@ -13,10 +13,18 @@ impl PartialEq for UsageCache {
 }
 
 impl UsageCache {
+    pub fn get_usage(&mut self, snapshot: &Snapshot) -> &Usage {
+        self.0.take_if(|(hash, _)| *hash != snapshot.hash);
+        &self.0.get_or_insert_with(|| (snapshot.hash, Usage::new(snapshot))).1
+    }
+
+    pub fn set_usage(&mut self, snapshot: &Snapshot, usage: Usage) {
+        self.0 = Some((snapshot.hash, usage));
+    }
+
     pub fn admit_change(&mut self, before: &Snapshot, applied: &Applied) -> Result<(), LimitError> {
-        self.0.take_if(|(hash, _)| *hash != before.hash);
-        let (_, usage) = self.0.get_or_insert_with(|| (before.hash, Usage::new(before)));
-        self.0 = Some((applied.snapshot.hash, usage.check_limits(before, applied)?));
+        let usage = self.get_usage(before).check_limits(before, applied)?;
+        self.set_usage(&applied.snapshot, usage);
         Ok(())
     }
 }

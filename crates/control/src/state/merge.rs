@@ -14,7 +14,10 @@ use quayvox_routing::{
 };
 
 use self::later_edits::LaterEdits;
-use crate::{AuditRecord, Command, ConflictRule, Rejection, RejectionKind, Request, State};
+use super::validation::reject_as_invalid;
+use crate::{
+    AuditRecord, ChangeCommand, Command, ConflictRule, Rejection, RejectionKind, Request, State,
+};
 
 /// The number of recent changes that are searched for a conflict.
 const MAX_SEARCHED_RECORD_COUNT: usize = 10_000;
@@ -27,16 +30,42 @@ pub(super) fn rebase_change(
     base_version: u64,
     rule: ConflictRule,
 ) -> Result<Change, Rejection> {
+    rebase_operations(state, request, change, base_version, (rule, true))
+}
+
+/// Like [`rebase_change`] for the `remainder` of a prepared `command`. The other operations name
+/// no user who has changed since `base_version`, so only a changed name is a conflict for them.
+pub(super) fn rebase_remainder(
+    state: &State,
+    request: &Request,
+    command: &ChangeCommand,
+    remainder: Change,
+    base_version: u64,
+) -> Result<Change, Rejection> {
+    let edits = LaterEdits::collect(state, base_version)?;
+    if edits.has_changed_names() {
+        edits.check_names(&Change::decode(&command.change).map_err(reject_as_invalid)?)?;
+    }
+    rebase_operations(state, request, remainder, base_version, (command.conflict_rule(), false))
+}
+
+fn rebase_operations(
+    state: &State,
+    request: &Request,
+    change: Change,
+    base_version: u64,
+    (rule, is_whole): (ConflictRule, bool),
+) -> Result<Change, Rejection> {
     let compares_edits = rule != ConflictRule::AnyChange;
     let edits = compares_edits.then(|| LaterEdits::collect(state, base_version)).transpose()?;
     // Nobody reviews a schedule's conflict, and its retry would overwrite the same edits.
     if let (Some(edits), Some(Command::RunScheduled(_))) = (&edits, &request.command) {
         edits.check_names(&change)?;
-        return merge_change(state, change, base_version, rule, |_| false);
+        return merge_change(state, change, base_version, (rule, is_whole), |_| false);
     }
     let may_overlap =
         |operation: &Operation| edits.as_ref().is_none_or(|edits| edits.may_overlap(operation));
-    let change = merge_change(state, change, base_version, rule, may_overlap)?;
+    let change = merge_change(state, change, base_version, (rule, is_whole), may_overlap)?;
     check_later_edits(state, &change, base_version, rule)?;
     edits.iter().try_for_each(|edits| edits.check_names(&change))?;
     check_holders_and_patches(state, &change, Version(base_version))?;
@@ -98,12 +127,12 @@ fn check_holders_and_patches(
 }
 
 /// Returns the operations of `change` that `rule` lets apply to `state`. `may_overlap` decides
-/// each [`Overlap::Possible`].
+/// each [`Overlap::Possible`]. With `is_whole`, omitting all of them is a conflict.
 pub(super) fn merge_change(
     state: &State,
     mut change: Change,
     base_version: u64,
-    rule: ConflictRule,
+    (rule, is_whole): (ConflictRule, bool),
     may_overlap: impl Fn(&Operation) -> bool,
 ) -> Result<Change, Rejection> {
     let snapshot = &state.snapshot;
@@ -126,7 +155,7 @@ pub(super) fn merge_change(
         }
         true
     });
-    match conflicting_user.or(skipped_user.filter(|_| change.operations.is_empty())) {
+    match conflicting_user.or(skipped_user.filter(|_| is_whole && change.operations.is_empty())) {
         Some(user) => {
             let record = state.find_audit_record(user.get_edit_version());
             Err(describe_conflict(
@@ -314,8 +343,6 @@ mod tests {
 
     use super::*;
 
-    use crate::ChangeCommand;
-
     const CONFLICT: Option<RejectionKind> = Some(RejectionKind::Conflict);
 
     /// Applies each of `operations` after version 1, at which Anna is a member of C.
@@ -423,8 +450,13 @@ mod tests {
             let snapshot = base.apply_change(&concurrent.into()).unwrap().snapshot;
             let state = State { snapshot, ..State::default() };
             let counts = [AnyChange, SameMembership, SkipSuperseded].map(|rule| {
-                let merged =
-                    merge_change(&state, roster.clone(), base.revision.version.0, rule, |_| true);
+                let merged = merge_change(
+                    &state,
+                    roster.clone(),
+                    base.revision.version.0,
+                    (rule, true),
+                    |_| true,
+                );
                 merged.ok().map(|change| change.operations.len())
             });
             assert_eq!(counts, expected_counts);

@@ -24,6 +24,9 @@ mod limits;
 mod losses;
 mod merge;
 mod node_rules;
+mod prepared;
+#[cfg(test)]
+mod prepared_tests;
 mod principals;
 mod recording_right;
 mod records;
@@ -66,6 +69,7 @@ pub use encoding::StoredDataError;
 pub use enrolments::{Enrolments, build_revocations};
 pub use headset_commands::{HeadsetAction, HeadsetCommand, HeadsetRequest};
 pub(crate) use losses::summarize_loss;
+pub use prepared::PreparedRequest;
 pub use principals::{Principals, TOKEN_ACTOR_PREFIX};
 pub use recording_right::RecordingRight;
 pub use records::*;

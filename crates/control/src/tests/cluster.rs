@@ -290,6 +290,7 @@ impl Cluster {
         match command {
             TransportCommand::Send { connection, message }
             | TransportCommand::SendBulk { connection, message }
+            | TransportCommand::SendBackground { connection, message }
                 if self.relay_connections.contains(&connection) =>
             {
                 self.deliver_to_mock_relay(from, connection, &message);

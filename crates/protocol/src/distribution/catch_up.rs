@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use prost::Message;
 use quayvox_routing::{
-    AppliedBatch, ApplyDeltaError, DecodeError, Delta, HashedSnapshot, Revision, Snapshot,
+    AppliedBatch, ApplyDeltaError, DecodeError, Delta, HashedSnapshot, PreparedChange, Revision,
+    Snapshot,
 };
 
 use crate::access::WireRevision;
@@ -30,10 +31,10 @@ pub struct Update {
     pub signature: Option<Box<RevisionSignature>>,
 }
 
-pub struct VerifiedUpdate<'a> {
+pub struct VerifiedUpdate {
     pub head: SignedSnapshot,
     /// The deltas from the base to `head`, and their effect. `None` for a whole snapshot.
-    pub steps: Option<(&'a [Delta], AppliedBatch)>,
+    pub steps: Option<(Vec<Delta>, AppliedBatch)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,7 +57,17 @@ impl Update {
         &self,
         base: Option<&HashedSnapshot>,
         keyring: &dyn Keyring,
-    ) -> Result<VerifiedUpdate<'_>, VerifyUpdateError> {
+    ) -> Result<VerifiedUpdate, VerifyUpdateError> {
+        self.apply_prepared(base, keyring, &mut Vec::new())
+    }
+
+    /// Like [`Self::apply_verified`]. It uses up the items of `prepared` that the update commits.
+    pub fn apply_prepared(
+        &self,
+        base: Option<&HashedSnapshot>,
+        keyring: &dyn Keyring,
+        prepared: &mut Vec<PreparedChange>,
+    ) -> Result<VerifiedUpdate, VerifyUpdateError> {
         let signature = self.signature.as_ref().ok_or(VerifyUpdateError::Unsigned)?;
         let mut steps = None;
         let head = signature.verify_snapshot::<VerifyUpdateError>(keyring, || {
@@ -66,8 +77,9 @@ impl Update {
             let base = base.ok_or(VerifyUpdateError::NoBase)?;
             let is_stale = |delta: &&Delta| delta.get_base_revision() < base.revision;
             let deltas = &self.deltas[self.deltas.iter().take_while(is_stale).count()..];
-            let (_, batch) = steps.insert((deltas, base.apply_deltas(deltas)?));
-            Ok(base.hash_successor(batch.snapshot.clone()))
+            let (_, batch) =
+                steps.insert((deltas.to_vec(), base.apply_prepared_deltas(deltas, prepared)?));
+            Ok(base.hash_affected(batch.snapshot.clone(), &batch.affected))
         })?;
         Ok(VerifiedUpdate { head, steps })
     }

@@ -84,6 +84,10 @@ impl CatchUp {
         self.subscribers.insert(node, Subscription { is_batched, sent_revision, expires_at });
     }
 
+    pub fn iter_subscribers(&self) -> impl Iterator<Item = NodeId> {
+        self.subscribers.keys().copied()
+    }
+
     /// Returns the time for the next call, if a batched subscription waits.
     pub fn update_subscribers(
         &mut self,

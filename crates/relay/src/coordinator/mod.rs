@@ -14,6 +14,7 @@ mod duty_table;
 mod headset_requests;
 mod health;
 mod ingress;
+mod jobs;
 mod lifecycle;
 mod member_log;
 mod outbox;
@@ -35,6 +36,7 @@ mod timed_out_sessions;
 mod timers;
 mod topology_slices;
 mod tunnels;
+mod updates;
 mod views;
 
 use std::time::Duration;
@@ -49,6 +51,7 @@ use quayvox_protocol::trunk::TrunkMessage;
 use quayvox_routing::Snapshot;
 use strum::IntoEnumIterator;
 
+pub use self::jobs::{Job, JobResult};
 use self::peers::Scope;
 use self::pending::Handshake;
 use self::timers::Timer;
@@ -72,6 +75,9 @@ pub struct Coordinator {
     pending: pending::PendingConnections,
     lifecycle: lifecycle::Lifecycle,
     replica: replica::Replica,
+    updates: updates::Updates,
+    staging: quayvox_staging::Staging,
+    jobs: jobs::Jobs,
     stated_rights: stated_rights::StatedRights,
     catch_up: catch_up::CatchUp,
     sessions: sessions::Sessions,
@@ -99,7 +105,7 @@ impl Coordinator {
             valid_counts.contains(&worker_count),
             "worker_count must be in {valid_counts:?}, got {worker_count}"
         );
-        let replica = replica::Replica::new(now, &disk, config.keyring.clone());
+        let replica = replica::Replica::new(now, &disk, &*config.keyring);
         let mut coordinator = Self {
             incarnation: seed,
             snapshot: None,
@@ -108,6 +114,9 @@ impl Coordinator {
             pending: Default::default(),
             lifecycle: lifecycle::Lifecycle::new(replica.store.get_removal()),
             replica,
+            updates: Default::default(),
+            staging: Default::default(),
+            jobs: Default::default(),
             stated_rights: stated_rights::StatedRights::new(config.keyring.clone()),
             catch_up: catch_up::CatchUp::new(config.node),
             sessions: sessions::Sessions::new(worker_count),
@@ -218,6 +227,8 @@ impl Coordinator {
         self.alerts.run_maintenance(now, self.snapshot.as_ref().map(|snapshot| snapshot.revision));
         self.send_pending_alerts(now);
         self.replica.store.retry_failed_write(now);
+        self.replica.start_compaction(now, &mut self.jobs);
+        self.staging.handle_tick(now);
         for connection in self.pending.take_overdue(now) {
             self.close_connection(now, connection);
         }
@@ -239,6 +250,11 @@ impl Coordinator {
         } else {
             self.handle_control_message(now, connection, &message);
         }
+    }
+
+    fn is_node_connection(&self, connection: ConnectionId) -> bool {
+        self.peers.by_connection.contains_key(&connection)
+            || self.controls.iter_connections().any(|other| other == connection)
     }
 
     fn close_connection(&mut self, now: LocalTime, connection: ConnectionId) {
@@ -279,6 +295,7 @@ impl Timed for Coordinator {
                 Timer::Report => self.send_session_reports(),
             }
         }
+        self.advance_jobs(now);
         self.refresh_dirty_channels(now);
     }
 
@@ -290,6 +307,13 @@ impl Timed for Coordinator {
 impl MessageEndpoint for Coordinator {
     fn handle_transport(&mut self, now: LocalTime, event: TransportEvent) {
         let Some(event) = self.recorders.filter_event(now, event) else { return };
+        let event = match &event {
+            TransportEvent::Message { connection, .. } if !self.is_node_connection(*connection) => {
+                Some(event)
+            }
+            _ => self.staging.filter_event(now, event, |_| true),
+        };
+        let Some(event) = event else { return self.advance_jobs(now) };
         match event {
             TransportEvent::Connected { connection, peer: Identity::Control(node), .. } => {
                 let routes = self.snapshot.as_ref().filter(|_| self.replica.is_applied_verified());
@@ -335,11 +359,18 @@ impl MessageEndpoint for Coordinator {
             }
             TransportEvent::Closed { connection } => self.remove_connection(now, connection),
         }
+        self.advance_jobs(now);
         self.refresh_dirty_channels(now);
     }
 
     fn poll_transport(&mut self) -> Option<TransportCommand> {
-        std::iter::from_fn(|| self.outbox.transport.pop_front())
+        let poll_command = || {
+            let command = self.outbox.transport.pop_front();
+            command
+                .map(|command| self.staging.translate_command(command))
+                .or_else(|| self.staging.poll_command())
+        };
+        std::iter::from_fn(poll_command)
             .find_map(|command| self.tunnels.translate_command(command))
             .or_else(|| self.recorders.poll_transport())
     }

@@ -14,6 +14,7 @@ use quayvox_routing::{NodeId, Role, compute_rendezvous_score};
 use super::backoff::Backoff;
 use super::peers::{MAX_CONGESTION_OUTAGE, Peer, PeerConnection, Scope};
 use super::timers::Timer;
+use super::updates::UpdateSource;
 use super::{Coordinator, Handshake};
 use crate::RelayEvent;
 use crate::worker::{Instruction, TRUNK_WORKER, TrunkId, TrunkSetup, TrunkState};
@@ -287,7 +288,9 @@ impl Coordinator {
             Ok(TrunkMessage::BatchedCatchUp(request)) => {
                 self.serve_catch_up(now, node, request, true)
             }
-            Ok(TrunkMessage::Update(update)) => self.handle_peer_update(now, node, &update),
+            Ok(TrunkMessage::Update(update)) => {
+                self.queue_update(now, UpdateSource::Peer(node), update)
+            }
             Ok(TrunkMessage::Alert(alert)) => self.merge_node_alert(now, Some(node), alert),
             Ok(TrunkMessage::AlertRecipients(recipients)) => {
                 self.alerts.merge_recipients(&recipients);

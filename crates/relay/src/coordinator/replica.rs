@@ -2,7 +2,6 @@
 //! applied.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_protocol::distribution::{
@@ -13,6 +12,7 @@ use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{AppliedBatch, ApplyDeltaError, Delta, Lineage, Revision, Snapshot};
 
+use super::jobs::{JobOutput, Jobs};
 use super::recovery::Recovery;
 use super::store::Store;
 use crate::RevisionSource;
@@ -70,7 +70,6 @@ pub(super) struct ReleasedRevision {
 }
 
 pub(super) struct Replica {
-    keyring: Arc<dyn Keyring>,
     /// The newest received routes.
     head: Option<Routes>,
     log: DeltaLog,
@@ -92,11 +91,10 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub fn new(now: LocalTime, disk: &DiskState, keyring: Arc<dyn Keyring>) -> Self {
-        let (store, routes) = Store::load(disk, &*keyring);
+    pub fn new(now: LocalTime, disk: &DiskState, keyring: &dyn Keyring) -> Self {
+        let (store, routes) = Store::load(disk, keyring);
         let is_current = disk.is_current && !store.has_found_damage;
         let mut replica = Self {
-            keyring,
             head: None,
             log: DeltaLog::default(),
             deferred: Vec::new(),
@@ -134,7 +132,7 @@ impl Replica {
 
     /// Returns the revision from which this relay can take deltas, and which it can pass on.
     pub fn get_verified_revision(&self) -> Option<Revision> {
-        Some(self.head.as_ref()?.get_verified()?.revision)
+        Some(self.get_verified_head()?.revision)
     }
 
     pub fn get_newest_known_revision(&self) -> Revision {
@@ -187,23 +185,26 @@ impl Replica {
         self.observe_revision(revision, false);
     }
 
-    /// Takes all of `update` or none of it.
-    pub fn receive_update(
+    pub fn get_verified_head(&self) -> Option<&SignedSnapshot> {
+        self.head.as_ref()?.get_verified()
+    }
+
+    pub fn is_stale(&self, update: &Update, is_sender_current: bool) -> bool {
+        let revision = update.signature.as_ref().map(|signature| signature.get_revision());
+        self.head.as_ref().zip(revision).is_some_and(|(head, revision)| match head {
+            Routes::Verified(_) => revision <= head.revision,
+            Routes::Unverified(_) => revision < head.revision && !is_sender_current,
+        })
+    }
+
+    /// `result` is that of applying `update` to [`Self::get_verified_head`].
+    pub fn accept_update(
         &mut self,
         now: LocalTime,
         update: &Update,
-        is_sender_current: bool,
+        result: Result<VerifiedUpdate, VerifyUpdateError>,
     ) -> Result<Reception, VerifyUpdateError> {
         let revision = update.signature.as_ref().ok_or(VerifyUpdateError::Unsigned)?.get_revision();
-        let is_stale = self.head.as_ref().is_some_and(|head| match head {
-            Routes::Verified(_) => revision <= head.revision,
-            Routes::Unverified(_) => revision < head.revision && !is_sender_current,
-        });
-        if is_stale {
-            return Ok(Reception::Stale);
-        }
-        let base = self.head.as_ref().and_then(Routes::get_verified).map(|signed| &**signed);
-        let result = update.apply_verified(base, &*self.keyring);
         if let Err(VerifyUpdateError::Delta(error)) = &result {
             self.observe_revision(revision, false);
             if let ApplyDeltaError::Fork(revision) = error {
@@ -224,7 +225,7 @@ impl Replica {
         // Subscribers get each revision at its release, before it applies here.
         self.log.evict_sent(self.get_applied().map(|applied| applied.revision).unwrap_or_default());
         deltas.iter().for_each(|delta| self.log.push(delta.clone()));
-        self.deferred.push((batch, deltas.to_vec()));
+        self.deferred.push((batch, deltas));
         Ok(Reception::Deferred)
     }
 
@@ -300,6 +301,14 @@ impl Replica {
         let apply_at = if awaits_write { now + WRITE_TIMEOUT } else { now };
         let is_verified = self.get_verified_revision().is_some();
         self.unapplied.push_back(ReleasedRevision { batch, source, is_verified, apply_at });
+    }
+
+    pub fn start_compaction(&mut self, now: LocalTime, jobs: &mut Jobs) {
+        if let Some(released) = &self.released
+            && let Some(encode) = self.store.start_compaction(now, released, &self.log)
+        {
+            jobs.start_job(|| JobOutput::Compacted(encode()));
+        }
     }
 
     pub fn poll_write(&mut self) -> Option<WriteBatch> {

@@ -22,6 +22,7 @@ use super::peers::Scope;
 use super::replica::Reception;
 use super::stated_rights::is_recipient;
 use super::timers::Timer;
+use super::updates::UpdateSource;
 use crate::RelayEvent;
 use crate::worker::{Instruction, TrunkState};
 
@@ -155,7 +156,9 @@ impl Coordinator {
                 self.lifecycle.record_removal(revision.into());
                 self.update_readiness(now);
             }
-            ControlToRelay::Update(update) => self.handle_control_update(now, id, &update),
+            ControlToRelay::Update(update) => {
+                self.queue_update(now, UpdateSource::Control(id), update)
+            }
             ControlToRelay::Fetch(request) => {
                 let update = self.replica.build_update(request.revision.map(Into::into));
                 self.outbox.send_bulk_message(id, RelayToControl::Update(update).into_bytes());
@@ -174,9 +177,27 @@ impl Coordinator {
         }
     }
 
-    fn handle_control_update(&mut self, now: LocalTime, id: ConnectionId, update: &Update) {
-        let is_node_current = self.controls.is_node_current(now, id);
-        match self.replica.receive_update(now, update, is_node_current) {
+    pub(super) fn is_source_current(&self, now: LocalTime, source: UpdateSource) -> bool {
+        match source {
+            UpdateSource::Control(id) => self.controls.is_node_current(now, id),
+            UpdateSource::Peer(node) => {
+                self.peers.by_node.get(&node).is_some_and(|peer| peer.state.readiness.is_current)
+            }
+        }
+    }
+
+    pub(super) fn handle_reception(
+        &mut self,
+        now: LocalTime,
+        source: UpdateSource,
+        update: &Update,
+        result: Result<Reception, VerifyUpdateError>,
+    ) {
+        if let UpdateSource::Peer(node) = source {
+            return self.handle_peer_reception(now, node, result);
+        }
+        let is_node_current = self.is_source_current(now, source);
+        match result {
             Ok(reception) => self.schedule_release(now, reception),
             Err(
                 error @ (VerifyUpdateError::Revision(VerifyRevisionError::Content(_))
@@ -191,10 +212,12 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn handle_peer_update(&mut self, now: LocalTime, node: NodeId, update: &Update) {
-        let peer = self.peers.by_node.get(&node);
-        let is_peer_current = peer.is_some_and(|peer| peer.state.readiness.is_current);
-        let result = self.replica.receive_update(now, update, is_peer_current);
+    fn handle_peer_reception(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        result: Result<Reception, VerifyUpdateError>,
+    ) {
         let has_changed = self.catch_up.set_peer_refused(node, result.is_err());
         match result {
             Ok(reception) => self.schedule_release(now, reception),

@@ -30,6 +30,8 @@ const DELTA_KEY_END: &[u8] = b"delta0";
 /// size above `SMALL_SNAPSHOT_SIZE`.
 const MIN_COMPACTION_SIZE: usize = 64 * 1024;
 const SMALL_SNAPSHOT_SIZE: usize = 1 << 20;
+/// The changes that have waited for a large one are written first.
+const LARGE_COMPACTION_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +57,34 @@ struct SignatureTrailer {
     signature: Option<RevisionSignature>,
 }
 
+/// The values that replace the stored deltas up to `revision`.
+pub(super) struct Compaction {
+    revision: Revision,
+    snapshot: Vec<u8>,
+    deltas: Vec<u8>,
+}
+
+impl Compaction {
+    fn new(head: &Routes, deltas: Vec<Delta>) -> Self {
+        let mut snapshot = head.encode();
+        snapshot.extend(encode_trailer(head));
+        let deltas = Update { deltas, ..Update::default() }.encode_to_vec();
+        Self { revision: head.revision, snapshot, deltas }
+    }
+}
+
+fn encode_trailer(head: &Routes) -> Vec<u8> {
+    SignatureTrailer { signature: head.get_signature().cloned() }.encode_to_vec()
+}
+
+fn build_delta_key(version: u64) -> Vec<u8> {
+    [DELTA_KEY_PREFIX, &version.to_be_bytes()].concat()
+}
+
+fn create_put(key: &[u8], value: Vec<u8>) -> WriteOperation {
+    WriteOperation::Put { key: key.to_vec(), value: Bytes::from(value) }
+}
+
 #[derive(Default)]
 pub(super) struct Store {
     pub has_found_damage: bool,
@@ -70,6 +100,10 @@ pub(super) struct Store {
     unwritten_entries: BTreeMap<Vec<u8>, Vec<u8>>,
     writing_entries: BTreeMap<Vec<u8>, Vec<u8>>,
     needs_snapshot: bool,
+    compact_at: Option<LocalTime>,
+    /// The revision that a job is encoding.
+    compacting_revision: Option<Revision>,
+    unwritten_compaction: Option<Compaction>,
     needs_write: bool,
     snapshot_size: usize,
     delta_size: usize,
@@ -145,11 +179,40 @@ impl Store {
 
     pub fn append_delta(&mut self, delta: &Delta) {
         self.delta_size += delta.encoded_len();
-        let compaction_size = self.snapshot_size.saturating_sub(SMALL_SNAPSHOT_SIZE) / 2;
-        if self.needs_snapshot || self.delta_size > compaction_size.max(MIN_COMPACTION_SIZE) {
-            self.request_snapshot_write();
-        } else {
+        if !self.needs_snapshot {
             self.unwritten_deltas.push(delta.clone());
+        }
+        self.request_write();
+    }
+
+    /// Returns the work that encodes `head`, if that should replace the stored deltas.
+    pub fn start_compaction(
+        &mut self,
+        now: LocalTime,
+        head: &Routes,
+        log: &DeltaLog,
+    ) -> Option<impl FnOnce() -> Compaction + use<>> {
+        let compaction_size = self.snapshot_size.saturating_sub(SMALL_SNAPSHOT_SIZE) / 2;
+        if self.needs_snapshot || self.delta_size <= compaction_size.max(MIN_COMPACTION_SIZE) {
+            self.compact_at = None;
+            return None;
+        }
+        let delay = if self.delta_size > SMALL_SNAPSHOT_SIZE {
+            LARGE_COMPACTION_DELAY
+        } else {
+            Duration::ZERO
+        };
+        if self.compacting_revision.is_some() || now < *self.compact_at.get_or_insert(now + delay) {
+            return None;
+        }
+        (self.compacting_revision, self.delta_size) = (Some(head.revision), 0);
+        let (head, deltas) = (head.clone(), log.collect_newest(head.revision, MIN_COMPACTION_SIZE));
+        Some(move || Compaction::new(&head, deltas))
+    }
+
+    pub fn finish_compaction(&mut self, compaction: Compaction) {
+        if self.compacting_revision.take_if(|revision| *revision == compaction.revision).is_some() {
+            self.unwritten_compaction = Some(compaction);
             self.request_write();
         }
     }
@@ -188,6 +251,7 @@ impl Store {
 
     pub fn request_snapshot_write(&mut self) {
         self.unwritten_deltas.clear();
+        (self.compacting_revision, self.unwritten_compaction) = (None, None);
         self.needs_snapshot = true;
         self.request_write();
     }
@@ -214,37 +278,30 @@ impl Store {
             return None;
         }
         self.writing_revision = Some(head.revision);
-        let create_put = |key: &[u8], value: Vec<u8>| WriteOperation::Put {
-            key: key.to_vec(),
-            value: Bytes::from(value),
-        };
-        let trailer = SignatureTrailer { signature: head.get_signature().cloned() }.encode_to_vec();
-        let mut operations = if std::mem::take(&mut self.needs_snapshot) {
-            let mut encoded = head.encode();
-            encoded.extend(trailer);
-            (self.snapshot_size, self.delta_size) = (encoded.len(), 0);
+        let mut operations = Vec::from_iter(self.unwritten_deltas.drain(..).map(|delta| {
+            let mut encoded = delta.encode_to_vec();
+            if delta.get_revision() == head.revision {
+                encoded.extend(encode_trailer(head));
+            }
+            create_put(&build_delta_key(delta.get_revision().version.0), encoded)
+        }));
+        let mut end_key = None;
+        if std::mem::take(&mut self.needs_snapshot) {
             let deltas = log.collect_newest(head.revision, MIN_COMPACTION_SIZE);
-            vec![
-                create_put(
-                    COMPACTED_DELTAS_KEY,
-                    Update { deltas, ..Update::default() }.encode_to_vec(),
-                ),
+            (self.unwritten_compaction, self.delta_size) = (Some(Compaction::new(head, deltas)), 0);
+            // A replaced history may have later versions.
+            end_key = Some(DELTA_KEY_END.to_vec());
+        }
+        if let Some(Compaction { revision, snapshot, deltas }) = self.unwritten_compaction.take() {
+            self.snapshot_size = snapshot.len();
+            let end_key = end_key.unwrap_or_else(|| build_delta_key(revision.version.0 + 1));
+            operations.extend([
+                create_put(COMPACTED_DELTAS_KEY, deltas),
                 create_put(FORMAT_KEY, vec![FORMAT_VERSION]),
-                create_put(SNAPSHOT_KEY, encoded),
-                WriteOperation::DeleteRange(DELTA_KEY_PREFIX.to_vec()..DELTA_KEY_END.to_vec()),
-            ]
-        } else {
-            let operations = self.unwritten_deltas.drain(..).map(|delta| {
-                let key =
-                    [DELTA_KEY_PREFIX, &delta.get_revision().version.0.to_be_bytes()].concat();
-                let mut encoded = delta.encode_to_vec();
-                if delta.get_revision() == head.revision {
-                    encoded.extend(&trailer);
-                }
-                create_put(&key, encoded)
-            });
-            operations.collect()
-        };
+                create_put(SNAPSHOT_KEY, snapshot),
+                WriteOperation::DeleteRange(DELTA_KEY_PREFIX.to_vec()..end_key),
+            ]);
+        }
         if std::mem::take(&mut self.has_unwritten_rejections) {
             operations.push(create_put(REJECTIONS_KEY, self.rejections.encode_to_vec()));
         }

@@ -49,7 +49,7 @@ pub(super) struct Tunnels {
     requested_destinations: BTreeMap<NodeId, LocalTime>,
 }
 
-fn is_tunnel(connection: ConnectionId) -> bool {
+pub(super) fn is_tunnel(connection: ConnectionId) -> bool {
     connection.0 & TUNNEL_FLAG != 0
 }
 

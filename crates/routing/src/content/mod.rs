@@ -86,8 +86,13 @@ impl HashedSnapshot {
 
     /// Hashes `next`, which must be the result of applying deltas to this snapshot.
     pub fn hash_successor(&self, next: Snapshot) -> Self {
-        let mut hashed = Self { snapshot: next.clone(), ..self.clone() };
         let affected = next.diff(self);
+        self.hash_affected(next, &affected)
+    }
+
+    /// Like [`Self::hash_successor`]. `affected` is the difference of `next` from this snapshot.
+    pub fn hash_affected(&self, next: Snapshot, affected: &Affected) -> Self {
+        let mut hashed = Self { snapshot: next.clone(), ..self.clone() };
         if affected.topology {
             hashed.topology_hash = ContentHash::from_data(&next.topology.encode());
         }
@@ -100,8 +105,14 @@ impl HashedSnapshot {
             });
             collect_changed_keys(&old, &new, true)
         });
-        hashed.rehash_users(speakers.chain(affected.users));
-        hashed.rehash_channels(affected.channels);
+        let users = affected.users.iter().copied();
+        if affected.users.len() > next.users.len() / 2 {
+            // Hashing the others costs less than searching each channel for them.
+            hashed.rehash_users(users.chain(next.users.keys().copied()));
+        } else {
+            hashed.rehash_users(users.chain(speakers));
+        }
+        hashed.rehash_channels(affected.channels.iter().copied());
 
         let added_count = next.revision.version.0.saturating_sub(self.revision.version.0) as usize;
         let retained_count = next.recovery.request_digests.len().saturating_sub(added_count);
@@ -126,8 +137,8 @@ impl HashedSnapshot {
     /// A speak right is hashed with its user, so that its cost is independent of the channel's size.
     fn rehash_users(&mut self, ids: impl IntoIterator<Item = UserId>) {
         let Snapshot { users, channels, .. } = &self.snapshot;
-        self.user_tree.update_keys(ids.into_iter().map(|id| id.0), |keys, buffer| {
-            for (id, user) in users.range(UserId(*keys.start())..=UserId(*keys.end())) {
+        self.user_tree.update_keys(ids.into_iter().map(|id| id.0), |key, buffer| {
+            if let Some((id, user)) = users.get_key_value(&UserId(key)) {
                 append_record(&UserRecord::from(user.as_ref()), buffer);
                 for channel in user.iter_memberships() {
                     let speaker = channels[&channel].speakers.get(id);
@@ -143,8 +154,8 @@ impl HashedSnapshot {
     /// The number of speakers exposes one who is not a member, and so is in no user's leaf.
     fn rehash_channels(&mut self, ids: impl IntoIterator<Item = ChannelId>) {
         let channels = &self.snapshot.channels;
-        self.channel_tree.update_keys(ids.into_iter().map(|id| id.0), |keys, buffer| {
-            for (_, channel) in channels.range(ChannelId(*keys.start())..=ChannelId(*keys.end())) {
+        self.channel_tree.update_keys(ids.into_iter().map(|id| id.0), |key, buffer| {
+            if let Some(channel) = channels.get(&ChannelId(key)) {
                 append_record(&ChannelRecord::without_speakers(channel), buffer);
                 buffer.extend_from_slice(&(channel.speakers.len() as u64).to_be_bytes());
             }
@@ -154,12 +165,10 @@ impl HashedSnapshot {
     fn rehash_requests(&mut self, changed_keys: impl IntoIterator<Item = u32>) {
         let digests = &self.snapshot.recovery.request_digests;
         let first_key = iter_request_keys(&self.snapshot).next().unwrap_or_default();
-        self.request_tree.update_keys(changed_keys, |keys, buffer| {
-            for key in keys {
-                if let Some(digest) = digests.get(key.wrapping_sub(first_key) as usize) {
-                    buffer.extend_from_slice(&key.to_be_bytes());
-                    buffer.extend_from_slice(&digest.to_be_bytes());
-                }
+        self.request_tree.update_keys(changed_keys, |key, buffer| {
+            if let Some(digest) = digests.get(key.wrapping_sub(first_key) as usize) {
+                buffer.extend_from_slice(&key.to_be_bytes());
+                buffer.extend_from_slice(&digest.to_be_bytes());
             }
         });
     }

@@ -1,7 +1,5 @@
 //! A persistent Merkle tree over `u32` keys.
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -12,6 +10,9 @@ use super::leaf::EncodedLeaf;
 /// A leaf covers 16 consecutive keys, and an inner node has up to 16 children.
 pub(super) const LEVEL_BITS: u32 = 4;
 const ROOT_LEVEL: u8 = (u32::BITS / LEVEL_BITS - 1) as u8;
+/// A large change is hashed at its commit, while later changes wait. A thread takes about 5 ms for this many leaves.
+const MIN_LEAVES_PER_THREAD: usize = 500;
+const MAX_THREAD_COUNT: usize = 4;
 
 /// Its shape depends on the keys that are present, not on their history.
 #[derive(Clone, Debug, Default)]
@@ -26,48 +27,92 @@ impl MerkleTree {
         self.nodes.get(&(ROOT_LEVEL, 0)).copied().unwrap_or_default()
     }
 
-    /// Rehashes the paths to `changed_keys`. `encode_leaf` must append a self-delimiting encoding
-    /// of each entry in the range, with its key.
+    /// Rehashes the paths to `changed_keys`. `encode_entry` must append a self-delimiting encoding
+    /// of the entry with a given key, that key included, or nothing if there is no such entry.
     pub fn update_keys(
         &mut self,
         changed_keys: impl IntoIterator<Item = u32>,
-        encode_leaf: impl Fn(RangeInclusive<u32>, &mut Vec<u8>),
+        encode_entry: impl Fn(u32, &mut Vec<u8>) + Sync,
     ) {
-        let changed_keys = BTreeSet::from_iter(changed_keys);
-        let mut indexes = collect_parents(changed_keys.iter().copied());
+        let mut keys = Vec::from_iter(changed_keys);
+        keys.sort_unstable();
+        keys.dedup();
+        let groups =
+            Vec::from_iter(keys.chunk_by(|left, right| left >> LEVEL_BITS == right >> LEVEL_BITS));
+        let leaves = map_in_parallel(&groups, |keys, buffer| {
+            let (index, empty) = (keys[0] >> LEVEL_BITS, EncodedLeaf::default());
+            let previous = self.leaves.get(&index).map_or(&empty, |leaf| &**leaf);
+            let leaf = previous.encode_successor(buffer, |offset, buffer| {
+                let key = index << LEVEL_BITS | offset;
+                keys.contains(&key).then(|| encode_entry(key, buffer)).is_some()
+            });
+            (index, Arc::new(leaf), hash_node(buffer))
+        });
+        let mut indexes = Vec::new();
+        for (index, leaf, hash) in leaves {
+            match hash {
+                Some(_) => self.leaves.insert(index, leaf),
+                None => self.leaves.remove(&index),
+            };
+            self.set_node((0, index), hash);
+            indexes.push(index);
+        }
         let mut buffer = Vec::new();
-        for level in 0..=ROOT_LEVEL {
+        for level in 1..=ROOT_LEVEL {
+            indexes.iter_mut().for_each(|index| *index >>= LEVEL_BITS);
+            indexes.dedup();
             for &index in &indexes {
                 let first = index << LEVEL_BITS;
                 let last = first | ((1 << LEVEL_BITS) - 1);
                 buffer.clear();
-                if level == 0 {
-                    let leaf = self.leaves.entry(index).or_default();
-                    *leaf = Arc::new(leaf.encode_successor(&mut buffer, |offset, buffer| {
-                        let key = changed_keys.get(&(first + offset));
-                        key.inspect(|&&key| encode_leaf(key..=key, buffer)).is_some()
-                    }));
-                    if buffer.is_empty() {
-                        self.leaves.remove(&index);
-                    }
-                } else {
-                    let children = self.nodes.range((level - 1, first)..=(level - 1, last));
-                    for ((_, child_index), hash) in children {
-                        buffer.push((child_index - first) as u8);
-                        buffer.extend_from_slice(&hash.0);
-                    }
+                let children = self.nodes.range((level - 1, first)..=(level - 1, last));
+                for ((_, child_index), hash) in children {
+                    buffer.push((child_index - first) as u8);
+                    buffer.extend_from_slice(&hash.0);
                 }
-                if buffer.is_empty() {
-                    self.nodes.remove(&(level, index));
-                } else {
-                    self.nodes.insert((level, index), ContentHash::from_data(&buffer));
-                }
+                self.set_node((level, index), hash_node(&buffer));
             }
-            indexes = collect_parents(indexes);
         }
+    }
+
+    fn set_node(&mut self, position: (u8, u32), hash: Option<ContentHash>) {
+        match hash {
+            Some(hash) => self.nodes.insert(position, hash),
+            None => self.nodes.remove(&position),
+        };
     }
 }
 
-fn collect_parents(indexes: impl IntoIterator<Item = u32>) -> BTreeSet<u32> {
-    indexes.into_iter().map(|index| index >> LEVEL_BITS).collect()
+fn hash_node(encoded: &[u8]) -> Option<ContentHash> {
+    (!encoded.is_empty()).then(|| ContentHash::from_data(encoded))
+}
+
+/// Returns the results in the order of `items`. `map_item` also gets an empty buffer.
+fn map_in_parallel<T: Sync, R: Send>(
+    items: &[T],
+    map_item: impl Fn(&T, &mut Vec<u8>) -> R + Sync,
+) -> Vec<R> {
+    let map_chunk = |chunk: &[T]| {
+        let mut buffer = Vec::new();
+        Vec::from_iter(chunk.iter().map(|item| {
+            buffer.clear();
+            map_item(item, &mut buffer)
+        }))
+    };
+    let thread_count = (items.len() / MIN_LEAVES_PER_THREAD).min(MAX_THREAD_COUNT);
+    if thread_count < 2 {
+        return map_chunk(items);
+    }
+    std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter(items.chunks(items.len().div_ceil(thread_count)).map(|chunk| {
+                std::thread::Builder::new()
+                    .spawn_scoped(scope, move || map_chunk(chunk))
+                    .map_err(|_| chunk)
+            }));
+        let results = threads.into_iter().flat_map(|thread| {
+            thread.map_or_else(map_chunk, |thread| thread.join().expect("hashing does not panic"))
+        });
+        results.collect()
+    })
 }

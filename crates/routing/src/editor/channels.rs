@@ -57,7 +57,7 @@ impl Snapshot {
     ) -> EditResult {
         let id = self.resolve_channel(&operation.channel)?;
         if let Some(name) = &operation.name {
-            self.channel_ids.remove(fold_name(&operation.channel).as_str());
+            self.channel_ids.remove(&fold_name(&operation.channel));
             self.edit_slice(id).name =
                 insert_name(&mut self.channel_ids, EntityKind::Channel, name, id)?;
         }
@@ -91,7 +91,7 @@ impl Snapshot {
             self.remove_member(user, id, edits);
         }
         self.channels.remove(&id);
-        self.channel_ids.remove(fold_name(name).as_str());
+        self.channel_ids.remove(&fold_name(name));
         Ok(())
     }
 

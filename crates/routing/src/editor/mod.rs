@@ -6,15 +6,16 @@ mod channels;
 mod devices;
 mod nodes;
 mod patches;
+mod prepared;
 mod rights;
 mod user_names;
 mod users;
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
-
+use crate::name_index::NameIndex;
 use crate::*;
+pub use prepared::{PreparedChange, Remainder};
 use rights::RightEdits;
 
 pub const MAX_OPERATION_COUNT: usize = 500_000;
@@ -175,11 +176,11 @@ fn require_unused_name(is_used: bool, kind: EntityKind, name: &str) -> EditResul
 }
 
 /// Adds `name` to a name index, and returns its stored form.
-fn insert_name<Id: Clone>(
-    index: &mut OrdMap<Arc<str>, Id>,
+fn insert_name<Id: Copy>(
+    index: &mut NameIndex<Id>,
     kind: EntityKind,
     name: &str,
     id: Id,
 ) -> EditResult<Arc<str>> {
-    require_unused_name(index.insert(fold_name(name).into(), id).is_some(), kind, name)
+    require_unused_name(index.insert(&fold_name(name), id).is_some(), kind, name)
 }

@@ -13,6 +13,12 @@ use crate::operation::{
 const SIZING_USER_INTERVAL: usize = 128;
 const MAX_HOST_LENGTH: usize = 253;
 
+impl Operation {
+    pub(crate) fn affects_site_sizes(&self) -> bool {
+        self.changes_topology() || matches!(self, Self::UpdateUser(update) if update.site.is_some())
+    }
+}
+
 impl Snapshot {
     fn edit_topology(&mut self) -> &mut Topology {
         let topology = Arc::make_mut(&mut self.topology);
@@ -56,14 +62,15 @@ impl Snapshot {
     }
 
     /// Updates the automatic `active_relay_count` of each site, after `operations` have applied.
-    pub(crate) fn size_sites(&mut self, operations: &[Operation], previous_user_count: usize) {
-        let affects_sites = |operation: &Operation| {
-            operation.changes_topology()
-                || matches!(operation, Operation::UpdateUser(update) if update.site.is_some())
-        };
+    pub(crate) fn size_sites(
+        &mut self,
+        operation_count: usize,
+        has_site_edit: bool,
+        previous_user_count: usize,
+    ) {
         if self.users.len() / SIZING_USER_INTERVAL == previous_user_count / SIZING_USER_INTERVAL
-            && operations.len() < SIZING_USER_INTERVAL
-            && !operations.iter().any(affects_sites)
+            && operation_count < SIZING_USER_INTERVAL
+            && !has_site_edit
         {
             return;
         }

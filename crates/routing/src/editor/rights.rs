@@ -1,12 +1,10 @@
 //! Passes a speak right's id to its successor. See `journal/talk-selection.md`.
 
-use std::collections::BTreeMap;
-
 use crate::*;
 
-/// The speak rights that one change edits, each with its state before the change.
+/// The speak rights that one change edits, each with its state before that edit.
 #[derive(Default)]
-pub(super) struct RightEdits(BTreeMap<UserId, BTreeMap<ChannelId, Option<PreviousRight>>>);
+pub(super) struct RightEdits(Vec<(UserId, ChannelId, Option<PreviousRight>)>);
 
 #[derive(Clone, Copy)]
 struct PreviousRight {
@@ -19,19 +17,30 @@ impl RightEdits {
     pub fn record_edit(&mut self, user: UserId, channel: &ChannelSlice) {
         let previous = (channel.speakers.get(&user))
             .map(|speaker| PreviousRight { id: speaker.right_id, has_priority: channel.priority });
-        self.0.entry(user).or_default().entry(channel.id).or_insert(previous);
+        self.0.push((user, channel.id, previous));
+    }
+
+    /// Returns the edited rights in ascending order.
+    pub fn collect_rights(&self) -> Vec<(ChannelId, UserId)> {
+        let mut rights = Vec::from_iter(self.0.iter().map(|(user, channel, _)| (*channel, *user)));
+        rights.sort_unstable();
+        rights
     }
 
     /// Gives each created right its id. Only the change's effect counts, not its operations: a
     /// roster pairs a user's old and new channels into moves in arbitrary order.
-    pub fn assign_ids(self, snapshot: &mut Snapshot) {
-        for (user, edits) in self.0 {
+    pub fn assign_ids(mut self, snapshot: &mut Snapshot) {
+        // The sort is stable, so each right keeps its state before the change.
+        self.0.sort_by_key(|(user, channel, _)| (*user, *channel));
+        self.0.dedup_by_key(|(user, channel, _)| (*user, *channel));
+        for edits in self.0.chunk_by(|left, right| left.0 == right.0) {
+            let user = edits[0].0;
             let Some(mut ended_id) = snapshot.users.get(&user).map(|user| user.ended_right_id)
             else {
                 continue;
             };
             let (mut ended, mut successors) = (Vec::new(), Vec::new());
-            for (channel, previous) in edits {
+            for &(_, channel, previous) in edits {
                 if snapshot.get_speak_right(user, channel).is_none() {
                     ended.extend(previous);
                     continue;

@@ -6,9 +6,9 @@ impl Snapshot {
     /// Frees the name and number of user `id`. A last remaining namesake gets the plain name back.
     pub(super) fn release_user_name(&mut self, id: UserId) -> EditResult {
         let user = self.users[&id].clone();
-        self.user_ids.remove(fold_name(&user.name).as_str());
+        self.user_ids.remove(&fold_name(&user.name));
         if let Some(number) = &user.number {
-            self.number_ids.remove(fold_number(number).as_str());
+            self.number_ids.remove(&fold_number(number));
         }
         if user.shares_name
             && let [other] = self.collect_namesakes(user.get_plain_name())[..]
@@ -39,13 +39,13 @@ impl Snapshot {
         require_unused_name(is_reference, EntityKind::User, &plain_name)?;
         let qualified_name = number.as_ref().map(|number| qualify_name(&plain_name, number));
         if let Some(number) = &number
-            && let Some(owner) = self.number_ids.insert(fold_number(number).into(), id)
+            && let Some(owner) = self.number_ids.insert(&fold_number(number), id)
         {
             let (number, user) = (number.to_string(), self.users[&owner].name.to_string());
             return Err(OperationError::DuplicateNumber { number, user });
         }
         if let Some(name) = qualified_name.clone()
-            && self.user_ids.contains_key(fold_name(&name).as_str())
+            && self.user_ids.get(&fold_name(&name)).is_some()
         {
             return Err(OperationError::DuplicateName { kind: EntityKind::User, name });
         }
@@ -68,7 +68,8 @@ impl Snapshot {
             let (name, user) = (plain_name.into(), owner.name.to_string());
             return Err(OperationError::NameIsNumber { name, user });
         }
-        let Some(mut spelling) = number.map(fold_number) else { return Ok(()) };
+        let spelling = number.map(fold_number).filter(|number| self.user_ids.may_have_stem(number));
+        let Some(mut spelling) = spelling else { return Ok(()) };
         for _ in 0..=MAX_NUMBER_LENGTH {
             if !self.collect_namesakes(&spelling).is_empty() {
                 return Err(OperationError::NameIsNumber {
@@ -82,14 +83,14 @@ impl Snapshot {
     }
 
     fn set_name_sharing(&mut self, user: &User, shares_name: bool) -> EditResult {
-        self.user_ids.remove(fold_name(&user.name).as_str());
+        self.user_ids.remove(&fold_name(&user.name));
         let name =
             if shares_name { user.build_reference().into() } else { user.get_plain_name().into() };
         self.index_user_name(user.id, name, shares_name)
     }
 
     fn index_user_name(&mut self, id: UserId, name: Arc<str>, shares_name: bool) -> EditResult {
-        if self.user_ids.insert(fold_name(&name).into(), id).is_some() {
+        if self.user_ids.insert(&fold_name(&name), id).is_some() {
             let name = name.to_string();
             return Err(OperationError::DuplicateName { kind: EntityKind::User, name });
         }

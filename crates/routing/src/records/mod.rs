@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 pub(crate) use entities::{SliceRecord, SpeakerRecord, UserRecord};
 use prost::Message;
+use prost::encoding::{self, WireType};
 use topology::TopologyRecord;
 
 use crate::*;
@@ -130,6 +131,8 @@ impl From<&ChannelRecord> for Channel {
     }
 }
 
+const OPERATIONS_TAG: u32 = 1;
+
 #[derive(Clone, PartialEq, prost::Message)]
 struct ChangeRecord {
     #[prost(message, repeated, tag = 1)]
@@ -145,11 +148,44 @@ struct OperationRecord {
     operation: Option<Operation>,
 }
 
+/// Splits an encoded change into its fields, each of which is a change of one operation. `None`
+/// marks malformed bytes.
+pub(crate) fn split_operations(mut bytes: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+    std::iter::from_fn(move || {
+        let mut rest = Some(bytes).filter(|bytes| !bytes.is_empty())?;
+        let record = read_operation_size(&mut rest)
+            .and_then(|size| bytes.get(..size.checked_add(bytes.len() - rest.len())?));
+        bytes = record.map_or(&[], |record| &bytes[record.len()..]);
+        Some(record)
+    })
+}
+
+fn read_operation_size(bytes: &mut &[u8]) -> Option<usize> {
+    (encoding::decode_key(bytes).ok()? == (OPERATIONS_TAG, WireType::LengthDelimited))
+        .then(|| prost::decode_length_delimiter(bytes).ok())?
+}
+
+/// `record` is an item of [`split_operations`].
+pub(crate) fn decode_operation(mut record: &[u8]) -> Option<Operation> {
+    read_operation_size(&mut record)?;
+    OperationRecord::decode(record).ok()?.operation
+}
+
+impl Operation {
+    /// Appends the operation to an encoded change.
+    pub fn append_to(&self, encoded: &mut Vec<u8>) {
+        encoding::encode_key(OPERATIONS_TAG, WireType::LengthDelimited, encoded);
+        encoding::encode_varint(self.encoded_len() as u64, encoded);
+        self.encode(encoded);
+    }
+}
+
 impl Change {
     pub fn encode(&self) -> Vec<u8> {
-        let operations = self.operations.iter().cloned().map(Some);
-        let operations = operations.map(|operation| OperationRecord { operation }).collect();
-        ChangeRecord { operations }.encode_to_vec()
+        let mut encoded = Vec::new();
+        self.operations.iter().for_each(|operation| operation.append_to(&mut encoded));
+        encoded.shrink_to_fit();
+        encoded
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -217,7 +253,7 @@ impl Snapshot {
         };
         for channel in record.channels.iter().map(Channel::from) {
             if !channel.id.is_call() {
-                snapshot.channel_ids.insert(fold_name(&channel.name).into(), channel.id);
+                snapshot.channel_ids.insert(&fold_name(&channel.name), channel.id);
             }
             snapshot.patched_channels.extend(channel.patches.first().map(|_| channel.id));
             snapshot.channels.insert(channel.id, Arc::new(channel));
@@ -229,10 +265,10 @@ impl Snapshot {
                 })?;
                 Arc::make_mut(channel).listeners.insert(user.id);
             }
-            snapshot.user_ids.insert(fold_name(&user.name).into(), user.id);
-            snapshot
-                .number_ids
-                .extend(user.number.iter().map(|number| (fold_number(number), user.id)));
+            snapshot.user_ids.insert(&fold_name(&user.name), user.id);
+            if let Some(number) = &user.number {
+                snapshot.number_ids.insert(&fold_number(number), user.id);
+            }
             snapshot.browser_users.extend((user.kind == UserKind::Browser).then_some(user.id));
             snapshot.users.insert(user.id, Arc::new(user));
         }

@@ -5,6 +5,7 @@ mod alert_audience;
 mod changes;
 mod content;
 mod limits;
+mod prepared;
 mod properties;
 mod right_ids;
 mod shift;

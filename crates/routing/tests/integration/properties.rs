@@ -6,11 +6,11 @@ use quayvox_routing::operation::*;
 use quayvox_routing::*;
 
 /// Enough users for maps of several levels.
-const USER_COUNT: usize = 300;
-const CHANNEL_COUNT: usize = 4;
+pub const USER_COUNT: usize = 300;
+pub const CHANNEL_COUNT: usize = 4;
 const TALKER_COUNT: usize = 8;
 
-fn create_snapshot() -> Snapshot {
+pub fn create_snapshot() -> Snapshot {
     let channels = (0..CHANNEL_COUNT).map(|index| Operation::add_channel(&index.to_string()));
     let users = (0..USER_COUNT).flat_map(|index| {
         let (user, channel) = (index.to_string(), (index % CHANNEL_COUNT).to_string());
@@ -19,7 +19,7 @@ fn create_snapshot() -> Snapshot {
     Snapshot::new(Lineage(1)).apply_change(&channels.chain(users).collect()).unwrap().snapshot
 }
 
-fn generate_operation() -> impl Strategy<Value = Operation> {
+pub fn generate_operation() -> impl Strategy<Value = Operation> {
     (0..60, 0..USER_COUNT + 20, 0..CHANNEL_COUNT).prop_map(|(kind, user, channel)| {
         let home = (user % CHANNEL_COUNT).to_string();
         let (device, party) = (format!("unit {}", user % 2), (user % 7).to_string());

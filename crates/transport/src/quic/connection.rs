@@ -10,6 +10,7 @@ use quayvox_protocol::access::decode_service_message;
 use quayvox_protocol::best_effort::BestEffortWindow;
 use quayvox_protocol::machine::{MAX_DATAGRAM_SIZE, Transmit};
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::transfer::MessageClass;
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, ConnectionId, Identity, TransportEvent};
 use quayvox_routing::NodeId;
 use quinn_proto::Event;
@@ -158,14 +159,14 @@ impl Connection {
         &mut self,
         now: LocalTime,
         message: Bytes,
-        is_bulk: bool,
+        class: MessageClass,
         context: &mut Context,
     ) {
         if self.quic.side().is_client() {
             self.best_effort.record_sent_message();
         }
         if let State::Open { streams, .. } = &mut self.state
-            && let Err(error) = streams.queue_message(message, is_bulk)
+            && let Err(error) = streams.queue_message(message, class)
         {
             tracing::warn!(address = %self.quic.remote_address(), %error, "cannot send a message");
             self.fail(now, error.to_string(), context);
@@ -289,7 +290,7 @@ impl Connection {
         self.state = State::Open { peer, streams, liveness: Liveness::new(now) };
         context.statistics.completed_handshakes += 1;
         if let Some(query) = self.query.clone() {
-            return self.send_message(now, query, false, context);
+            return self.send_message(now, query, MessageClass::Immediate, context);
         }
         context.events.push_back(TransportEvent::Connected {
             connection: self.id,

@@ -237,14 +237,15 @@ impl QuicTransport {
     }
 
     pub fn handle_command(&mut self, now: LocalTime, command: TransportCommand) {
-        let is_bulk = matches!(command, TransportCommand::SendBulk { .. });
+        let class = command.get_message_class();
         match command {
             TransportCommand::Connect { peer, address } => self.connect(now, peer, address),
             TransportCommand::Send { connection, message }
-            | TransportCommand::SendBulk { connection, message } => {
+            | TransportCommand::SendBulk { connection, message }
+            | TransportCommand::SendBackground { connection, message } => {
                 let Some(&handle) = self.handles.get(&connection) else { return };
                 self.update_connection(now, handle, |connection, context| {
-                    connection.send_message(now, message, is_bulk, context);
+                    connection.send_message(now, message, class, context);
                 });
             }
             TransportCommand::Close { connection: id } => {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transfer::{TransferPiece, TransferQueue};
+use quayvox_protocol::transfer::{MessageClass, TransferPiece, TransferQueue};
 use quayvox_protocol::transport::Identity;
 use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 
@@ -52,7 +52,11 @@ impl MessageStreams {
         }
     }
 
-    pub fn queue_message(&mut self, message: Bytes, is_bulk: bool) -> Result<(), StreamError> {
+    pub fn queue_message(
+        &mut self,
+        message: Bytes,
+        class: MessageClass,
+    ) -> Result<(), StreamError> {
         let header = encode_header(message.len(), self.send_limit)?;
         let backlog_limit = self.send_limit.max(MIN_BACKLOG_LIMIT);
         let bulk_size = self.transfers.as_ref().map_or(0, |transfers| transfers.get_queued_size());
@@ -60,8 +64,8 @@ impl MessageStreams {
             return Err(StreamError::Backlog(backlog_limit));
         }
         let message = match &mut self.transfers {
-            Some(transfers) if is_bulk => transfers.push_message(message),
-            _ => Some(message),
+            Some(transfers) => transfers.push_message(message, class),
+            None => Some(message),
         };
         if let Some(message) = message {
             self.append_frame(&header, message);

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use quayvox_harness::HarnessTime;
 use quayvox_protocol::best_effort::BestEffortWindow;
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transfer::{TransferPiece, TransferQueue};
+use quayvox_protocol::transfer::{MessageClass, TransferPiece, TransferQueue};
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, Identity};
 
 use super::stream::{Chunk, CongestionWindow, Item, SendQueue};
@@ -79,8 +79,8 @@ impl Connection {
         self.unsent.push_item(item);
     }
 
-    pub fn queue_bulk_message(&mut self, message: Bytes) {
-        if let Some(message) = self.transfers.push_message(message) {
+    pub fn queue_paced_message(&mut self, message: Bytes, class: MessageClass) {
+        if let Some(message) = self.transfers.push_message(message, class) {
             self.queue_item(Item::Message(message));
         }
     }

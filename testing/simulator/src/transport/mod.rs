@@ -76,6 +76,7 @@ impl Transport {
     }
 
     pub fn handle_command(&mut self, now: HarnessTime, command: TransportCommand) {
+        let class = command.get_message_class();
         match command {
             TransportCommand::Connect { peer, address } => {
                 self.next_connection += 1;
@@ -91,9 +92,10 @@ impl Transport {
                 }
                 self.queue_item(connection, Item::Message(message));
             }
-            TransportCommand::SendBulk { connection: id, message } => {
+            TransportCommand::SendBulk { connection: id, message }
+            | TransportCommand::SendBackground { connection: id, message } => {
                 self.update_connection(now, id, |connection| {
-                    connection.queue_bulk_message(message);
+                    connection.queue_paced_message(message, class);
                     []
                 });
                 self.unflushed.insert(id);

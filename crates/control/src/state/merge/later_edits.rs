@@ -34,6 +34,10 @@ impl LaterEdits {
         fields.is_empty() || fields.iter().any(|field| self.fields.contains(field))
     }
 
+    pub fn has_changed_names(&self) -> bool {
+        !self.changed_names.is_empty()
+    }
+
     /// Fails if a name in `change` may no longer denote what it did at the base version.
     pub fn check_names(&self, change: &Change) -> Result<(), Rejection> {
         let mut changed = None;

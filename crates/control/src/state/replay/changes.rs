@@ -43,7 +43,7 @@ fn prepare_change(
     let mut change = decode_expected_change(before, command)?;
     // Any `base_version` is taken as one of the current lineage.
     if let Some(base) = command.base_version.filter(|base| *base < before.revision.version.0) {
-        change = merge_change(state, change, base, command.conflict_rule(), |_| true)?;
+        change = merge_change(state, change, base, (command.conflict_rule(), true), |_| true)?;
         if is_checked {
             check_later_edits(state, &change, base, command.conflict_rule())?;
         }

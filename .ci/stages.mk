@@ -80,7 +80,7 @@ doc-tests: test-build
 real-time-tests: test-build nextest
 	$(NEXTEST) --test-threads $(REAL_TIME_JOBS) --filterset 'not ($(VIRTUAL_TIME_TESTS) or $(ECHO_TEST))'
 
-browser-tests: test-build python-tools
+browser-tests: test-build python-tools console-tools
 	$(PYTHON) -m pytest --quiet --numprocesses $(BROWSER_JOBS) crates/console/tests
 
 process-cases: test-build python-tools

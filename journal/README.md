@@ -26,6 +26,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 ## API, rosters and console
 
 - [Serving the API beside Raft](api-server.md)
+- [Sign-in through an OpenID provider](openid-sign-in.md)
 - [Client retries and outcomes](api-client.md)
 - [Confirmation by effect](confirmation.md)
 - [What a roster means](rosters.md)

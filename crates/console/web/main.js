@@ -18,6 +18,7 @@ import { confirmLastUndo, createChangePane } from "./changes.js";
 import { createConnectionState } from "./connection.js";
 import { createButton, createElement, createField, createPanel, formatError, showToast } from "./dom.js";
 import { Cancellation, createForm, showConfirmation, showMessage } from "./forms.js";
+import { createProviderSection, finishProviderSignIn } from "./openid.js";
 import { createAccessPage } from "./pages/access.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createBoardPage } from "./pages/board.js";
@@ -73,7 +74,13 @@ function showSignIn(notice) {
     createElement(
       "div",
       "sign-in",
-      createPanel("Quayvox", createElement("p", "banner warning", notice), passwordForm, tokenSection),
+      createPanel(
+        "Quayvox",
+        createElement("p", "banner warning", notice),
+        createProviderSection(),
+        passwordForm,
+        tokenSection,
+      ),
     ),
   );
 }
@@ -191,9 +198,11 @@ addEventListener("hashchange", () => getLinkToken() && location.reload());
 
 const linkToken = getLinkToken();
 if (linkToken) history.replaceState(null, "", "/");
-const initialToken = linkToken ?? getToken();
+const initialToken = finishProviderSignIn() ?? linkToken ?? getToken();
 const endReason = takeEndReason();
 if (takeVoiceLoss() && !initialToken) startSessionEndAlarm();
 if (initialToken)
-  startSession(initialToken).catch((error) => showSignIn(`Not signed in. ${formatError(error)}`));
+  Promise.resolve(initialToken)
+    .then(startSession)
+    .catch((error) => showSignIn(`Not signed in. ${formatError(error)}`));
 else showSignIn(endReason && `Your session has ended: ${endReason}`);

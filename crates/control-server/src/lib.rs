@@ -16,6 +16,7 @@ mod format_tests;
 mod handle;
 mod http;
 mod monitor;
+mod openid;
 mod password_policy;
 mod previews;
 mod quality_store;
@@ -83,6 +84,8 @@ struct Server {
     previews: previews::PreviewSnapshots,
     audit_cache: analysis::audit_reader::AuditCache,
     sign_in_limiter: SignInLimiter,
+    openid: Option<openid::Provider>,
+    used_flows: routes::UsedFlows,
     recorders: recordings::RecorderClient,
 }
 
@@ -96,6 +99,8 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         .with_context(|| format!("cannot use credentials {}", config.credentials.display()))?;
     let ca_key = config.control.ca_key.as_ref().context("control.ca_key must name the CA's key")?;
     let authorities = Arc::new(Authorities::load(&credentials.tls, ca_key)?);
+    let openid = config.control.openid.as_ref().map(openid::Provider::new).transpose();
+    let openid = openid.context("invalid [control.openid]")?;
 
     let clock = Clock::new();
     let (mut disk, disk_state) = open_disk(config, &credentials)?;
@@ -161,6 +166,8 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         check_requests: Default::default(),
         audit_cache: Default::default(),
         sign_in_limiter: SignInLimiter::default(),
+        openid,
+        used_flows: Default::default(),
         recorders,
     });
     recorder_thread.spawn(server.clone())?;
@@ -206,6 +213,7 @@ async fn serve_api(
     tokio::spawn(board::publish_frames(server.clone()));
     tokio::spawn(quality_store::save_periodically(server.clone()));
     tokio::spawn(soft_state::sightings::save_periodically(server.clone()));
+    tokio::spawn(openid::supervise_recorded_sessions(server.clone()));
     tokio::spawn(route_expiry::expire_routes(server.clone()));
     tokio::spawn(scheduler::run_due_schedules(server.clone()));
     let wait_for_signal = || async {

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use data_encoding::BASE64_NOPAD;
-use ring::{digest, hmac, pbkdf2};
+use ring::{aead, digest, hmac, pbkdf2};
 
 const RETIRED_SECRET_PREFIX: &str = "retired-secret: ";
 const PASSWORD_HASH_PREFIX: &str = "$pbkdf2-sha256$i=";
@@ -39,6 +39,31 @@ impl ClusterSecret {
             context.update(input);
         }
         *context.sign().as_ref().first_chunk().expect("N is at most 32")
+    }
+
+    /// Returns a random nonce, and `plaintext` under ChaCha20-Poly1305 with the key of `purpose`.
+    pub fn encrypt(&self, purpose: &str, mut plaintext: Vec<u8>) -> Vec<u8> {
+        let nonce: [u8; aead::NONCE_LEN] = rand::random();
+        let (key, unique_nonce) =
+            (self.derive_key(purpose), aead::Nonce::assume_unique_for_key(nonce));
+        key.seal_in_place_append_tag(unique_nonce, aead::Aad::empty(), &mut plaintext)
+            .expect("plaintext is under 256 GiB");
+        [&nonce[..], &plaintext].concat()
+    }
+
+    /// Returns `None` unless `bytes` came from [`Self::encrypt`] with this secret and `purpose`.
+    pub fn decrypt(&self, purpose: &str, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, ciphertext) = bytes.split_first_chunk()?;
+        let (nonce, mut buffer) = (aead::Nonce::assume_unique_for_key(*nonce), ciphertext.to_vec());
+        let plaintext =
+            self.derive_key(purpose).open_in_place(nonce, aead::Aad::empty(), &mut buffer);
+        Some(plaintext.ok()?.to_vec())
+    }
+
+    fn derive_key(&self, purpose: &str) -> aead::LessSafeKey {
+        let key = self.derive_bytes::<32>("encryption key", &[purpose.as_bytes()]);
+        let key = aead::UnboundKey::new(&aead::CHACHA20_POLY1305, &key);
+        aead::LessSafeKey::new(key.expect("the key has 32 bytes"))
     }
 }
 

@@ -30,6 +30,7 @@ pub struct NodeState {
     pub status: Status,
     pub soft: SoftState,
     pub recorders: crate::recordings::health::RecorderReports,
+    pub provider_sessions: crate::openid::ProviderSessions,
     pub evidence: Evidence,
     pub clock: crate::cluster_clock::ClusterClock,
     pub unlogged_alerts: quayvox_control::UnloggedAlerts,

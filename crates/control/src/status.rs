@@ -44,6 +44,8 @@ pub struct Status {
     pub needs_confirmation: bool,
     /// No control node has a usable state.
     pub needs_backup: bool,
+    /// See [`crate::Control::is_upgrade_complete`].
+    pub is_upgrade_complete: bool,
     /// Why the node serves no request, whether or not there is a leader.
     pub refusal: Option<Refusal>,
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{FileError, get_parent_directory, parse_file, write_private_file};
 use crate::logging::LogConfig;
+pub use crate::openid_config::{OpenIdGroup, OpenIdRole, OpenIdSection};
 
 const LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 /// In `data_dir`: the addresses that peers reach with no NAT, one on each line.
@@ -55,6 +56,7 @@ pub struct ControlSection {
     pub api_certificate: Option<PathBuf>,
     /// The private key of `api_certificate`, in PEM.
     pub api_key: Option<PathBuf>,
+    pub openid: Option<OpenIdSection>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -197,7 +199,8 @@ impl NodeConfig {
             &mut config.control.api_key,
             &mut config.relay.revision_log,
         ];
-        for path in required.into_iter().chain(optional.into_iter().flatten()) {
+        let openid = config.control.openid.iter_mut().flat_map(OpenIdSection::iter_paths);
+        for path in required.into_iter().chain(optional.into_iter().flatten()).chain(openid) {
             *path = base_directory.join(&path);
         }
         Ok(config)

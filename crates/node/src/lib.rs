@@ -9,6 +9,7 @@ pub mod event_loop;
 mod job_pool;
 pub mod logging;
 pub mod monitoring;
+mod openid_config;
 pub mod ownership;
 pub mod panics;
 pub mod process;

@@ -54,6 +54,9 @@ pub struct Principal {
     /// It may play and export the recordings of its sites.
     #[serde(default)]
     pub can_play_recordings: bool,
+    /// The account signs in through the OpenID provider, whose groups set its role and sites.
+    #[serde(default)]
+    pub from_provider: bool,
     /// Pass it as `base_version` when updating or removing an account, or setting a recording right.
     #[serde(default)]
     pub version: u64,
@@ -66,6 +69,35 @@ pub struct Principal {
 pub struct SignInRequest {
     pub name: String,
     pub password: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct OpenIdProvider {
+    /// Null if the control node has no provider.
+    pub name: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OpenIdAuthorizationRequest {
+    /// It must be registered with the provider.
+    pub redirect_uri: String,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct OpenIdAuthorization {
+    /// The provider's page, which redirects to `redirect_uri` with `code` and `state`.
+    pub url: String,
+    /// Keep it secret, and pass it to `/v1/openid/session` within 15 minutes.
+    pub flow: String,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OpenIdSessionRequest {
+    pub flow: String,
+    pub code: String,
+    pub state: String,
 }
 
 #[derive(Clone, Serialize, Deserialize, ToSchema)]

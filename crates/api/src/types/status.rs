@@ -152,6 +152,8 @@ pub enum ProblemKind {
     NoHeadsets,
     /// A control node's clock differs from the majority's.
     ClockSkew,
+    /// The answering node cannot check sessions with the OpenID provider.
+    IdentityProviderFailing,
     /// A scheduled change will not run until someone keeps it.
     ScheduleSuspended,
     /// Less than 90 days remain of a node's certificate, or of some headsets'.

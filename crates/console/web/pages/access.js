@@ -81,7 +81,7 @@ const LISTS = [
       ...createPrincipalCells(account, account.name),
       createCreatorCell(account),
       createRow(
-        createButton("Edit", () => showAccountEditor(account)),
+        !account.from_provider && createButton("Edit", () => showAccountEditor(account)),
         createRemovalButton(
           "End sessions",
           `of ${account.name}`,
@@ -99,6 +99,9 @@ const LISTS = [
             const tokens = await getJson("/v1/tokens");
             const names = tokens.filter(({ creator }) => creator === account.name).map(({ name }) => name);
             return (
+              (account.from_provider
+                ? "It can sign in again until it is disabled at the identity provider. "
+                : "") +
               "Its sessions and unused enrolment tokens end. Its scheduled changes wait on the Rosters page, to keep or cancel. " +
               `The accounts, headsets and API tokens that it created keep working until you revoke them. API tokens: ${names.join(", ") || "none"}.`
             );

@@ -25,7 +25,7 @@ const STATE_KEY = "quayvox-voice-state-1";
 const MAX_MOVED_STATE_LENGTH = 200_000;
 /** The headset takes it for damaged, and so selects none of several channels. */
 const UNKNOWN_STATE = "[0]";
-const SESSION_TOKEN_PREFIX = "qvs1.";
+const SESSION_TOKEN_PATTERN = /^qv[so]1\./;
 /** A new grant brings the next CA of a rotation, and new relays. */
 const GRANT_INTERVAL_MS = 30_000;
 const RETRY_INTERVAL_MS = 1000;
@@ -236,7 +236,7 @@ export function explainUnavailability() {
   if (!canChange()) return "Voice needs the dispatcher role.";
   if (!HAS_VOICE_MODULE)
     return "This build has no browser voice. To add it, build the control nodes' binary with `make build` or `make package`.";
-  if (!getToken()?.startsWith(SESSION_TOKEN_PREFIX))
+  if (!SESSION_TOKEN_PATTERN.test(getToken() ?? ""))
     return "Voice needs an account. Sign in with a name and password.";
   return "WebTransport" in globalThis
     ? ""

@@ -2,6 +2,7 @@
 //! for any, [`Dispatcher`] or [`Admin`]. Site limits, and the token again, are checked at apply.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
@@ -14,12 +15,14 @@ use quayvox_control::{
 use quayvox_routing::{Operation, Revision, Role, SiteId, Snapshot};
 
 use super::extract::Authenticated;
-use super::session::{VerifySessionError, verify_session_token};
+use super::session::{VerifySessionError, get_session_id, verify_session_token};
 use super::{HttpError, HttpResult, Peer};
-use crate::Server;
 use crate::analysis::audit_format::RUN_KEY_PREFIX;
 use crate::secrets::{ClusterSecret, RequestSecret};
 use crate::state::NodeState;
+use crate::{Server, openid};
+
+const RECORD_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Caller {
     pub server: Arc<Server>,
@@ -50,6 +53,7 @@ pub fn authenticate_token(
     state: &NodeState,
     text: &str,
 ) -> HttpResult<Caller> {
+    let provider_sessions = &state.provider_sessions;
     let (is_preview, state) = (state.revocation_preview.is_some(), state.get_credential_state());
     let (server, now, bearer_token) = (server.clone(), server.control.get_time(), text.into());
     if let Some(token) = state.find_token(text, now.as_millisecond()) {
@@ -57,18 +61,30 @@ pub fn authenticate_token(
         let credential = Credential::Token(Token::clone(token).into());
         return Ok(Caller { server, actor, permissions, session: None, credential, bearer_token });
     }
-    let session = verify_session_token(&server.authorities.get_local().secret, state, text, now)
-        .and_then(|session| match is_preview && state.lists_session_end(&session.id) {
+    let secret = &server.authorities.get_local().secret;
+    let verify_token = || {
+        let (session, account) = if text.starts_with(openid::TOKEN_PREFIX) {
+            let record = openid::verify_token(secret, state, text, now)?;
+            let account = provider_sessions.resolve_account(state, &record)?;
+            openid::supervise_session(&server, &record);
+            (record.session, account)
+        } else {
+            let session = verify_session_token(secret, state, text, now)?;
+            let account = state.find_account(&session.account).expect("a valid session has one");
+            (session, Account::clone(account))
+        };
+        match is_preview && state.lists_session_end(&session.id) {
             true => Err(VerifySessionError::Ended),
-            false => Ok(session),
-        })
-        .map_err(|error| HttpError::new(ErrorCode::Unauthenticated, error))?;
-    let account = state.find_account(&session.account).expect("a valid session has an account");
-    let Account { name, role, sites, .. } = Account::clone(account);
+            false => Ok((session, account)),
+        }
+    };
+    let (session, account) =
+        verify_token().map_err(|error| HttpError::new(ErrorCode::Unauthenticated, error))?;
+    let Account { name, role, sites, .. } = account.clone();
     let (actor, expires_at_ms) = (name.clone(), Some(session.expires_at_ms));
     let rights = Token { can_play_recordings: account.can_play_recordings, ..Token::default() };
     let permissions = Arc::new(Token { name, role, sites, expires_at_ms, ..rights });
-    let credential = Credential::Account(Account::clone(account).into());
+    let credential = Credential::Account(account.into());
     Ok(Caller { server, actor, permissions, session: Some(session), credential, bearer_token })
 }
 
@@ -119,6 +135,13 @@ pub async fn record_session(server: Arc<Server>, session: SignInSession) -> bool
     result.err().is_none_or(|error| error.0.committed)
 }
 
+/// Waits briefly for the record of the session `id`, whose changes need its account in the state.
+pub async fn wait_for_provider_session(server: &Server, id: &str) {
+    let record = (server.control)
+        .wait_until(|state| !state.accepts_requests || state.find_provider_session(id).is_some());
+    let _ = tokio::time::timeout(RECORD_TIMEOUT, record).await;
+}
+
 impl FromRequestParts<Arc<Server>> for Caller {
     type Rejection = HttpError;
 
@@ -128,13 +151,25 @@ impl FromRequestParts<Arc<Server>> for Caller {
         let state = server.control.get_state();
         let mut caller = match authenticate_token(server, &state, &bearer_token) {
             Ok(caller) if state.has_current_credentials() => caller,
+            // No newer state overrules the provider, and a majority may be missing.
+            Err(error) if state.provider_sessions.is_denied(&get_session_id(&bearer_token)) => {
+                return Err(error);
+            }
             _ => authenticate_token(
                 server,
                 &*server.control.read_state_anonymously().await?,
                 &bearer_token,
             )?,
         };
-        if let (Some(session), Some(peer)) = (&mut caller.session, parts.extensions.get::<Peer>()) {
+        if let Some(session) = caller.session.as_ref().filter(|session| session.is_from_provider())
+        {
+            if state.find_provider_session(&session.id).is_none() {
+                wait_for_provider_session(server, &session.id).await;
+                caller = authenticate_token(server, &server.control.get_state(), &bearer_token)?;
+            }
+        } else if let (Some(session), Some(peer)) =
+            (&mut caller.session, parts.extensions.get::<Peer>())
+        {
             session.address = peer.address.to_string();
             if state.accepts_requests && !state.sessions.records.contains_key(&session.id) {
                 tokio::spawn(record_session(server.clone(), session.clone()));

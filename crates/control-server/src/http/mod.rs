@@ -14,11 +14,17 @@ mod stall;
 mod tls;
 
 pub use body_budget::{BodyBudget, attach_reservation};
-pub use caller::{Admin, Caller, Dispatcher, authenticate_token, get_bearer_token, record_session};
+pub use caller::{
+    Admin, Caller, Dispatcher, authenticate_token, get_bearer_token, record_session,
+    wait_for_provider_session,
+};
 pub use error::{HttpError, HttpResult};
 pub use extract::{Body, Json, Path, Query};
 pub use listener::{Peer, serve_connections};
-pub use session::{SESSION_LIFETIME_MS, get_session_id, issue_session_token, verify_session_token};
+pub use session::{
+    SESSION_LIFETIME_MS, VerifySessionError, check_session, get_session_id, issue_session_token,
+    verify_session_token,
+};
 pub use sign_in_limiter::SignInLimiter;
 pub use stall::ConnectionCloser;
 pub(crate) use tls::build_acceptor;

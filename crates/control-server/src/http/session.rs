@@ -23,7 +23,9 @@ pub enum VerifySessionError {
     WrongSignature,
     #[error("the session has expired; sign in again")]
     Expired,
-    #[error("the session was signed out, or revoked by an admin; sign in again")]
+    #[error(
+        "the session was signed out, or revoked by an admin or the identity provider; sign in again"
+    )]
     Ended,
 }
 
@@ -71,18 +73,29 @@ pub fn verify_session_token(
     let session = parse_claims(token).ok_or(VerifySessionError::Malformed)?;
     // Hashes are compared, so that the comparison's time reveals nothing about the signature.
     let is_signed = state.find_account(&session.account).is_some_and(|account| {
-        hash_token(&issue_session_token(secret, account, &session)) == hash_token(token)
+        account.provider_identity.is_none()
+            && hash_token(&issue_session_token(secret, account, &session)) == hash_token(token)
     });
+    if !is_signed {
+        return Err(VerifySessionError::WrongSignature);
+    }
+    check_session(state, &session, now).map(|()| session)
+}
+
+/// Fails if `session` has expired or ended.
+pub fn check_session(
+    state: &State,
+    session: &SignInSession,
+    now: Timestamp,
+) -> Result<(), VerifySessionError> {
     let start_revision = session.start_revision.map(Revision::from).unwrap_or_default();
     let remaining_lifetime_ms = session.expires_at_ms.saturating_sub(now.as_millisecond());
-    if !is_signed {
-        Err(VerifySessionError::WrongSignature)
-    } else if !(1..=MAX_REMAINING_LIFETIME_MS).contains(&remaining_lifetime_ms) {
+    if !(1..=MAX_REMAINING_LIFETIME_MS).contains(&remaining_lifetime_ms) {
         Err(VerifySessionError::Expired)
     } else if state.sessions.has_ended(&session.id, &session.account, start_revision) {
         Err(VerifySessionError::Ended)
     } else {
-        Ok(session)
+        Ok(())
     }
 }
 

@@ -37,7 +37,7 @@ impl SignInLimiter {
     }
 
     /// Fails if `address` was at the limit before this call.
-    fn record_attempt(&self, address: IpAddr, added_failure_count: u32) -> HttpResult<()> {
+    pub fn record_attempt(&self, address: IpAddr, added_failure_count: u32) -> HttpResult<()> {
         let mut attempts = self.attempts.lock().expect("no panic while locked");
         attempts.retain(|_, (start, _)| start.elapsed() < FAILURE_WINDOW);
         let (_, failure_count) = attempts.entry(address).or_insert((Instant::now(), 0));

@@ -17,8 +17,9 @@ use crate::secrets::{RequestSecret, hash_password};
 
 pub const API_TOKEN_PREFIX: &str = "qvt1_";
 const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
-/// The audit log puts these before the names of API tokens and headsets.
-const RESERVED_PREFIXES: [&str; 2] = [TOKEN_ACTOR_PREFIX, "headset:"];
+/// The audit log puts these before the names of API tokens, headsets and the provider's accounts.
+const RESERVED_PREFIXES: [&str; 3] =
+    [TOKEN_ACTOR_PREFIX, "headset:", crate::openid::ACCOUNT_PREFIX];
 const ROLES: [(AccessRole, control::AccessRole); 3] = [
     (AccessRole::Viewer, control::AccessRole::Viewer),
     (AccessRole::Dispatcher, control::AccessRole::Dispatcher),
@@ -249,7 +250,8 @@ fn find_token<'a>(state: &'a NodeState, actor: &str) -> Option<&'a Token> {
 pub fn describe_account(state: &NodeState, account: &Account) -> Principal {
     let Account { name, role, sites, origin, version, can_play_recordings, .. } = account.clone();
     let token = Token { name, role, sites, origin, can_play_recordings, ..Token::default() };
-    Principal { version, ..describe_token(state, &token) }
+    let from_provider = account.provider_identity.is_some();
+    Principal { version, from_provider, ..describe_token(state, &token) }
 }
 
 pub fn describe_token(state: &NodeState, token: &Token) -> Principal {
@@ -260,6 +262,7 @@ pub fn describe_token(state: &NodeState, token: &Token) -> Principal {
         expires_at: token.expires_at_ms.map(to_timestamp),
         can_play_recordings: token.can_play_recordings
             || token.role() == control::AccessRole::Admin,
+        from_provider: false,
         // A token's role and sites never change, but a new token can reuse its name.
         version: token.origin.as_ref().map_or(0, |origin| origin.time_ms as u64),
         origin: describe_origin(state, token.origin.as_ref()),

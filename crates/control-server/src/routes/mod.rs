@@ -10,6 +10,7 @@ mod directory;
 mod enrolments;
 mod explain;
 mod live;
+mod openid;
 mod recordings;
 mod recovery;
 mod renewal;
@@ -33,6 +34,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 
+pub(crate) use self::openid::UsedFlows;
 use self::prelude::*;
 use crate::analysis::to_timestamp;
 use crate::http::{BodyBudget, attach_reservation};
@@ -71,6 +73,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(enrolments::build_router())
         .merge(explain::build_router())
         .merge(live::build_router())
+        .merge(openid::build_router())
         .merge(recordings::build_router())
         .merge(recovery::build_router())
         .merge(renewal::build_router())
@@ -141,7 +144,9 @@ async fn add_default_headers(mut response: Response) -> Response {
 /// bearer token by itself, and a response to a request without one stays hidden from other origins.
 async fn allow_other_origins(request: Request, next: Next) -> Response {
     let any_origin = [(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")];
-    let is_sign_in = request.method() == Method::POST && request.uri().path() == "/v1/session";
+    let is_sign_in = request.method() == Method::POST
+        && ["/v1/session", "/v1/openid/authorization", "/v1/openid/session"]
+            .contains(&request.uri().path());
     if request.method() == Method::OPTIONS {
         let preflight = [
             (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type"),

@@ -1,5 +1,6 @@
 //! Sign-in, sign-out, and the revocation of sessions.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -36,11 +37,7 @@ async fn sign_in(
     Extension(peer): Extension<Peer>,
     Json(request): Json<SignInRequest>,
 ) -> JsonResult<IssuedToken> {
-    let local_state = server.control.get_state();
-    let (state, has_majority) = match server.control.read_state_anonymously().await {
-        Err(_) if local_state.has_current_credentials() => (local_state, false),
-        result => (result?, true),
-    };
+    let (state, has_majority) = read_sign_in_state(&server).await?;
     let credential_state = state.get_credential_state();
     let account = credential_state.find_account(&resolve_account_name(&state, &request.name));
     let password_hash = account.map(|account| account.password_hash.as_str());
@@ -76,13 +73,22 @@ async fn sign_in(
     Ok(Json(IssuedToken { token, principal }))
 }
 
+/// Returns the newest state that is available, and whether a majority has confirmed it.
+pub async fn read_sign_in_state(server: &crate::Server) -> HttpResult<(Arc<NodeState>, bool)> {
+    let local_state = server.control.get_state();
+    match server.control.read_state_anonymously().await {
+        Err(_) if local_state.has_current_credentials() => Ok((local_state, false)),
+        result => Ok((result?, true)),
+    }
+}
+
 /// Sign out: revoke the caller's session on every control node
 #[utoipa::path(post, path = "/v1/session/end", responses((status = OK, body = Session)))]
 async fn sign_out(caller: Caller) -> JsonResult<Session> {
     let session = caller.session.clone().ok_or_else(|| {
         HttpError::invalid("the token is an API token, not a session; an admin can revoke it")
     })?;
-    let session = SignInSession { is_revoked: true, ..session };
+    let session = session.into_revoked();
     caller.submit_command(&generate_key(), Command::PutSession(session.clone())).await?;
     Ok(Json(describe_session(&session)))
 }
@@ -129,7 +135,8 @@ fn describe_valid_sessions(caller: &Caller, state: &NodeState) -> Json<Vec<Sessi
         let token = state.find_account(&session.account).map(|account| {
             issue_session_token(&caller.server.authorities.get_local().secret, account, session)
         });
-        token.is_some_and(|token| get_session_id(&token) == session.id)
+        (session.is_from_provider()
+            || token.is_some_and(|token| get_session_id(&token) == session.id))
             && !session.is_revoked
             && caller.server.control.get_time().as_millisecond() < session.expires_at_ms
     };

@@ -364,6 +364,7 @@ impl Control {
             revision,
             is_recovering: self.is_recovering(),
             is_unverified: store.is_unverified(),
+            is_upgrade_complete: self.is_upgrade_complete(self.now),
             is_expelled: store.metadata.is_expelled(node) || self.expulsion.is_reported,
             has_disputed_routes: self.agreement.is_disputed(),
             awaited_nodes,

@@ -161,7 +161,21 @@ impl State {
             Command::UpdateAccount(update) => {
                 principals.update_account(request, update, next_version)?
             }
-            Command::RemoveAccount(target) => principals.remove_account(target)?,
+            Command::RemoveAccount(target) => {
+                // Such a session would otherwise create the account again.
+                let account = principals.find_account(&target.name);
+                if account.is_some_and(|account| account.provider_identity.is_some()) {
+                    let cutoff = Revision::new(lineage.0, next_version);
+                    sessions.revoke_sessions(Some(&target.name), cutoff, |_| true);
+                }
+                principals.remove_account(target)?
+            }
+            Command::PutProviderSession(record) => {
+                match record.apply_to(request, (principals, sessions), next_version)? {
+                    Some(summary) => summary,
+                    None => return Ok(()),
+                }
+            }
             Command::SetRecordingRight(right) => right.apply_to(principals, next_version)?,
             Command::RemoveAccountByName(name) => principals
                 .remove_account(&AccountTarget { name: name.clone(), base_version: None })?,

@@ -28,6 +28,7 @@ mod prepared;
 #[cfg(test)]
 mod prepared_tests;
 mod principals;
+mod provider_sessions;
 mod recording_right;
 mod records;
 mod replay;
@@ -71,6 +72,7 @@ pub use headset_commands::{HeadsetAction, HeadsetCommand, HeadsetRequest};
 pub(crate) use losses::summarize_loss;
 pub use prepared::PreparedRequest;
 pub use principals::{Principals, TOKEN_ACTOR_PREFIX};
+pub use provider_sessions::ProviderSession;
 pub use recording_right::RecordingRight;
 pub use records::*;
 pub(crate) use replay::{RULES_VERSION, Rule};

@@ -10,7 +10,7 @@ use quayvox_routing::{MAX_NAME_LENGTH, SiteId, Topology, fold_name};
 use super::validation::{check_limit, reject_as_invalid, reject_as_missing};
 use crate::*;
 
-const MAX_PRINCIPAL_COUNT: usize = 10_000;
+pub(super) const MAX_PRINCIPAL_COUNT: usize = 10_000;
 /// Precedes an API token's name where the token is an actor.
 pub const TOKEN_ACTOR_PREFIX: &str = "token:";
 
@@ -79,7 +79,8 @@ impl Principals {
 
     fn has_permanent_admin(&self) -> bool {
         let tokens = self.tokens.values().filter(|token| token.expires_at_ms.is_none());
-        let account_roles = self.accounts.values().map(|account| account.role());
+        let accounts = self.accounts.values().filter(|account| account.provider_identity.is_none());
+        let account_roles = accounts.map(|account| account.role());
         account_roles.chain(tokens.map(|token| token.role())).any(|role| role == AccessRole::Admin)
     }
 
@@ -118,6 +119,12 @@ impl Principals {
     ) -> Result<String, Rejection> {
         check_name(&account.name)?;
         let version = match self.find_account(&account.name) {
+            Some(old) if old.provider_identity.is_some() => {
+                return Err(reject_as_invalid(format!(
+                    "account {:?} has no password, and its groups at the identity provider set its rights",
+                    old.name
+                )));
+            }
             Some(old) => {
                 if account.password_hash.is_empty() {
                     account.password_hash = old.password_hash.clone();
@@ -241,7 +248,7 @@ impl Principals {
     }
 }
 
-fn check_name(name: &str) -> Result<(), Rejection> {
+pub(super) fn check_name(name: &str) -> Result<(), Rejection> {
     if name.trim().is_empty()
         || name.chars().count() > MAX_NAME_LENGTH
         || name.contains(char::is_control)

@@ -60,6 +60,9 @@ pub struct Account {
     /// The routing version at the account's last change.
     #[prost(uint64, tag = 6)]
     pub version: u64,
+    /// The issuer and subject of an account from an OpenID provider, which has no password.
+    #[prost(string, optional, tag = 7)]
+    pub provider_identity: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -78,6 +81,12 @@ pub struct SignInSession {
     /// The revision of the node that issued the token, which the token also holds.
     #[prost(message, optional, tag = 6)]
     pub start_revision: Option<WireRevision>,
+    /// The OpenID provider's refresh token, under a key that no backup holds. Empty for a password.
+    #[prost(bytes = "bytes", tag = 7)]
+    pub encrypted_grant: Bytes,
+    /// Counts the changes of the grant and of its rights.
+    #[prost(uint64, tag = 8)]
+    pub grant_generation: u64,
 }
 
 /// An API token.

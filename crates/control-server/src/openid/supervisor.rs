@@ -1,0 +1,252 @@
+//! Records each session from the provider, and asks the provider whether it may continue. Only the
+//! provider's refusal ends one: a failed check changes nothing.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use quayvox_api::generate_key;
+use quayvox_api::types::{Problem, ProblemKind};
+use quayvox_control::{Account, Command, ProviderSession, Request};
+
+use super::ProviderError;
+use super::groups::map_groups;
+use super::session::{decrypt_grant, encrypt_grant, format_identity};
+use crate::Server;
+use crate::http::{HttpResult, VerifySessionError, check_session};
+use crate::state::NodeState;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The time in which a previous leader passes on a refresh token that it has just received.
+const HANDOVER_DELAY: Duration = Duration::from_secs(5);
+const ACTOR: &str = "identity provider";
+
+/// What this node knows of a session beyond the replicated state.
+#[derive(Default)]
+struct Findings {
+    /// Rights that are newer than the stored account's.
+    unrecorded_account: Option<Account>,
+    /// Why the session must end.
+    denial: Option<String>,
+    /// Why the last check had no result.
+    failure: Option<String>,
+}
+
+/// The supervised sessions, by id. Clones share them.
+#[derive(Clone, Default)]
+pub struct ProviderSessions(Arc<Mutex<BTreeMap<String, Findings>>>);
+
+impl ProviderSessions {
+    fn lock_findings(&self) -> MutexGuard<'_, BTreeMap<String, Findings>> {
+        self.0.lock().expect("no panic while locked")
+    }
+
+    /// Returns the newest known rights of the session of `token_record`.
+    pub fn resolve_account(
+        &self,
+        state: &quayvox_control::State,
+        token_record: &ProviderSession,
+    ) -> Result<Account, VerifySessionError> {
+        let id = &token_record.session.id;
+        match self.lock_findings().get(id) {
+            Some(Findings { denial: Some(_), .. }) => return Err(VerifySessionError::Ended),
+            Some(Findings { unrecorded_account: Some(account), .. }) => {
+                return Ok(state.principals.merge_provider_account(account));
+            }
+            _ => {}
+        }
+        let stored = state.find_provider_session(id).map(|record| record.account);
+        Ok(stored.unwrap_or_else(|| state.principals.merge_provider_account(&token_record.account)))
+    }
+
+    pub fn is_denied(&self, id: &str) -> bool {
+        self.lock_findings().get(id).is_some_and(|findings| findings.denial.is_some())
+    }
+
+    pub fn find_problem(&self) -> Option<Problem> {
+        let findings = self.lock_findings();
+        let cause = findings.values().find_map(|findings| findings.failure.as_ref())?;
+        let message = format!(
+            "Sessions cannot be checked with the identity provider, so they continue, even for \
+             someone who is disabled there: {cause}."
+        );
+        Some(Problem::new(ProblemKind::IdentityProviderFailing, "cluster", message))
+    }
+}
+
+/// Includes the sessions whose tokens this node never sees.
+pub async fn supervise_recorded_sessions(server: Arc<Server>) {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let state = server.control.get_state();
+        for (id, session) in &state.sessions.records {
+            if let Some(record) = state.find_provider_session(id)
+                && check_session(&state, session, server.control.get_time()).is_ok()
+            {
+                supervise_session(&server, &record);
+            }
+        }
+    }
+}
+
+/// Starts the supervision of `record`, unless it is running.
+pub fn supervise_session(server: &Arc<Server>, record: &ProviderSession) {
+    let sessions = server.control.get_state().provider_sessions.clone();
+    let id = &record.session.id;
+    let mut findings = sessions.lock_findings();
+    if !findings.contains_key(id) {
+        findings.insert(id.clone(), Findings::default());
+        let (server, sessions, now) = (server.clone(), sessions.clone(), Instant::now());
+        let supervisor = Supervisor {
+            server,
+            sessions,
+            record: record.clone(),
+            next_check: now,
+            leader_since: None,
+        };
+        tokio::spawn(supervisor.run_until_end());
+    }
+}
+
+struct Supervisor {
+    server: Arc<Server>,
+    sessions: ProviderSessions,
+    /// The newest that this node knows.
+    record: ProviderSession,
+    next_check: Instant,
+    leader_since: Option<Instant>,
+}
+
+impl Supervisor {
+    async fn run_until_end(mut self) {
+        loop {
+            let state = self.server.control.get_state();
+            if check_session(&state, &self.record.session, self.server.control.get_time()).is_err()
+            {
+                self.sessions.lock_findings().remove(&self.record.session.id);
+                return;
+            }
+            if self.run_step(state).await {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Returns whether to wait before the next step.
+    async fn run_step(&mut self, state: Arc<NodeState>) -> bool {
+        if self.edit_findings(|findings| findings.denial.is_some()) {
+            if state.accepts_requests {
+                let session = self.record.session.clone().into_revoked();
+                let _ = self.submit_command(Command::PutSession(session)).await;
+            }
+            return true;
+        }
+        let stored = state.find_provider_session(&self.record.session.id);
+        let stored = stored.filter(|stored| {
+            stored.session.grant_generation >= self.record.session.grant_generation
+        });
+        let is_recorded = stored.is_some();
+        if let Some(stored) = stored {
+            self.record = stored;
+            self.edit_findings(|findings| findings.unrecorded_account = None);
+        } else if state.accepts_requests
+            && let Err(error) =
+                self.submit_command(Command::PutProviderSession(self.record.clone().into())).await
+            && error.0.committed
+        {
+            self.deny_session(error.0.message);
+            return false;
+        }
+        let is_leader = state.accepts_requests && state.status.is_leader();
+        self.leader_since = is_leader.then(|| self.leader_since.unwrap_or_else(Instant::now));
+        if state.accepts_requests && !is_leader {
+            self.edit_findings(|findings| findings.failure = None);
+        } else if Instant::now() >= self.next_check && state.has_current_credentials() {
+            return !self.check_with_provider(state, is_recorded).await;
+        }
+        true
+    }
+
+    /// Returns whether the provider was asked.
+    async fn check_with_provider(&mut self, state: Arc<NodeState>, is_recorded: bool) -> bool {
+        let server = self.server.clone();
+        let secret = &server.authorities.get_local().secret;
+        let grant = decrypt_grant(secret, &self.record.session);
+        let (Some(provider), Some(mut grant)) = (&server.openid, grant) else {
+            if self.leader_since.is_some() {
+                self.deny_session(
+                    "the leader has no [control.openid], or the CA was rotated".into(),
+                );
+            }
+            return false;
+        };
+        if self.record.account.provider_identity != Some(format_identity(provider, &grant)) {
+            self.deny_session("control.openid.issuer has changed".into());
+            return false;
+        }
+        let interval = Duration::from_secs(provider.config.check_interval_s);
+        // A provider may revoke a grant whose token is used twice, so only one node may use it.
+        if grant.is_rotating {
+            let delay = HANDOVER_DELAY.min(interval);
+            let is_owner =
+                is_recorded && self.leader_since.is_some_and(|start| start.elapsed() >= delay);
+            if !is_owner || !self.confirm_newest_grant().await {
+                return false;
+            }
+        }
+        self.next_check = Instant::now() + interval;
+        let (previous_grant, mut account) = (grant.clone(), self.record.account.clone());
+        let topology = state.snapshot.topology.clone();
+        drop(state);
+        let result = provider.refresh_grant(&mut grant).await.and_then(|groups| {
+            let Some(groups) = groups else { return Ok(()) };
+            let rights = map_groups(&provider.config.groups, &groups, &topology)
+                .map_err(|error| ProviderError::Failed(error.to_string()))?
+                .ok_or_else(|| ProviderError::Denied("no group has a role any more".into()))?;
+            (account.role, account.sites) = (rights.role.into(), rights.sites);
+            Ok(())
+        });
+        if grant != previous_grant || account != self.record.account {
+            self.record.session.encrypted_grant = encrypt_grant(secret, &grant);
+            self.record.session.grant_generation += 1;
+            self.record.account = account.clone();
+            self.edit_findings(|findings| findings.unrecorded_account = Some(account));
+        }
+        match result {
+            Ok(()) => self.edit_findings(|findings| findings.failure = None),
+            Err(ProviderError::Denied(cause)) => self.deny_session(cause),
+            Err(ProviderError::Failed(cause)) => {
+                if self.edit_findings(|findings| findings.failure.replace(cause.clone()).is_none())
+                {
+                    let account = &self.record.account.name;
+                    tracing::warn!(account, cause, "cannot check a session; it continues");
+                }
+            }
+        }
+        true
+    }
+
+    /// Returns whether a majority confirms that this node leads, and has the newest refresh token.
+    async fn confirm_newest_grant(&self) -> bool {
+        self.server.control.read_state().await.is_ok_and(|state| {
+            let stored = state.sessions.records.get(&self.record.session.id);
+            state.status.is_leader() && stored.is_some_and(|stored| **stored == self.record.session)
+        })
+    }
+
+    fn deny_session(&self, cause: String) {
+        tracing::info!(account = self.record.account.name, cause, "ending an OpenID session");
+        self.edit_findings(|findings| {
+            *findings = Findings { denial: Some(cause), ..Findings::default() }
+        });
+    }
+
+    fn edit_findings<T>(&self, edit: impl FnOnce(&mut Findings) -> T) -> T {
+        edit(self.sessions.lock_findings().entry(self.record.session.id.clone()).or_default())
+    }
+
+    async fn submit_command(&self, command: Command) -> HttpResult<()> {
+        let request = Request { actor: ACTOR.into(), ..Request::new(generate_key(), command) };
+        self.server.control.submit_request(request).await.map(drop)
+    }
+}

@@ -27,6 +27,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 
 - [Serving the API beside Raft](api-server.md)
 - [Sign-in through an OpenID provider](openid-sign-in.md)
+- [90 days of quality and usage](operations-history.md)
 - [Client retries and outcomes](api-client.md)
 - [Confirmation by effect](confirmation.md)
 - [What a roster means](rosters.md)

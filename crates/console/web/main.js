@@ -24,6 +24,7 @@ import { createAuditPage } from "./pages/audit.js";
 import { createBoardPage } from "./pages/board.js";
 import { createClusterPage } from "./pages/cluster.js";
 import { createDevicePage } from "./pages/devices.js";
+import { createHistoryPage } from "./pages/history.js";
 import { createIncidentPage } from "./pages/incidents.js";
 import { createRosterPage } from "./pages/rosters.js";
 import { Poller } from "./poller.js";
@@ -42,6 +43,7 @@ const PAGES = {
   Devices: createDevicePage,
   Audit: createAuditPage,
   Incidents: createIncidentPage,
+  History: createHistoryPage,
   Cluster: createClusterPage,
   Access: createAccessPage,
 };

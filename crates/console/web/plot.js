@@ -12,7 +12,7 @@ const TICK_INTERVALS_MS = [2, 10, 120].map((minutes) => minutes * 60_000);
 const MAX_TICK_COUNT = 6;
 
 /** @type {(tag: string, attributes: Record<string, string | number>, ...children: (Node | string)[]) => SVGElement} */
-const createShape = (tag, attributes, ...children) => {
+export const createShape = (tag, attributes, ...children) => {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
   Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, String(value)));
   shape.append(...children);

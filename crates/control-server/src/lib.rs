@@ -14,6 +14,7 @@ mod driver;
 #[cfg(test)]
 mod format_tests;
 mod handle;
+mod history;
 mod http;
 mod monitor;
 mod openid;
@@ -80,6 +81,7 @@ struct Server {
     api_hosts: Vec<String>,
     authorities: Arc<Authorities>,
     board: board::Board,
+    history: Arc<history::HistoryStore>,
     check_requests: check_requests::CheckRequests,
     previews: previews::PreviewSnapshots,
     audit_cache: analysis::audit_reader::AuditCache,
@@ -162,6 +164,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         data_directory: config.data_dir.clone(),
         authorities,
         board: board::Board::default(),
+        history: history::HistoryStore::open(&config.data_dir).into(),
         previews: previews::PreviewSnapshots::default(),
         check_requests: Default::default(),
         audit_cache: Default::default(),
@@ -182,6 +185,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     runtime.spawn(route_archive_backfill::backfill_periodically(server.clone(), credentials_path));
     runtime
         .spawn(sighting_exchange::fetch_periodically(server.clone(), config.credentials.clone()));
+    runtime.spawn(history::fetch_periodically(server.clone(), config.credentials.clone()));
     let api_task = runtime.spawn(serve_api(server, listener, tls, shutdown_flag));
     driver.run_until(|| api_task.is_finished())?;
     let result = runtime.block_on(api_task)?;
@@ -212,6 +216,7 @@ async fn serve_api(
 ) -> anyhow::Result<()> {
     tokio::spawn(board::publish_frames(server.clone()));
     tokio::spawn(quality_store::save_periodically(server.clone()));
+    tokio::spawn(history::record_periodically(server.clone()));
     tokio::spawn(soft_state::sightings::save_periodically(server.clone()));
     tokio::spawn(openid::supervise_recorded_sessions(server.clone()));
     tokio::spawn(route_expiry::expire_routes(server.clone()));

@@ -13,6 +13,9 @@ pub struct TimelineQuery {
     /// Replaces `channel`: a timeline's `channel_id`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub channel_id: Option<String>,
+    /// Replaces `channel` in a timeline: a person's name then or now, or their employee number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     #[param(value_type = String, format = DateTime)]
     pub from: Timestamp,
     /// At most 2 hours after `from`. A future time means now.
@@ -35,6 +38,9 @@ pub struct Timeline {
     /// Selects the same speech in any part of the interval, whichever channel has the name.
     #[serde(default)]
     pub channel_id: String,
+    /// The person of a person's timeline, whose `channel` and `channel_id` are empty.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     #[schema(value_type = String, format = DateTime)]
     pub from: Timestamp,
     #[schema(value_type = String, format = DateTime)]
@@ -81,6 +87,12 @@ pub struct TimelineEvent {
     pub text: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub burst: Option<BurstDetails>,
+    /// The channel of a burst or a hole in a person's timeline.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub channel: Option<String>,
+    /// Selects `channel` in another query.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub channel_id: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -243,7 +243,7 @@ pub struct ClusterStatus {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct QualityQuery {
-    /// How far back to go: 1 to 43,200; default 3,600.
+    /// How far back to go: 1 to 7,776,000; default 3,600. Over 43,200, it is rounded to whole hours.
     pub window_s: Option<i64>,
 }
 
@@ -262,9 +262,12 @@ pub struct Quality {
 }
 
 /// Means over the reports of one access point's headsets.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct AccessPointQuality {
     pub bssid: String,
+    /// Its imported name. In a window over 12 hours, the row has all BSSIDs of that name.
+    #[serde(default)]
+    pub place: Option<String>,
     pub site: String,
     /// While it had any.
     pub headset_count: f64,

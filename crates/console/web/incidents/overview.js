@@ -64,7 +64,9 @@ export function createOverview(timeline, selectEvent) {
     createElement(
       "div",
       "labels",
-      ...[timeline.channel, ...tracks.keys()].map((name) => createElement("div", {}, name)),
+      ...[timeline.user ? "Routes and recording" : timeline.channel, ...tracks.keys()].map((name) =>
+        createElement("div", {}, name),
+      ),
     ),
     createElement(
       "div",

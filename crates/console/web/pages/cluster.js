@@ -23,6 +23,7 @@ import { hasOutdatedRoutes, store, subscribeTo } from "../store.js";
  * @property {string} site
  * @property {string | null} api_address
  * @property {string} health
+ * @property {string | null} software_version
  * @property {boolean} leader
  * @property {number | null} applied_version
  * @property {number | null} version_lag
@@ -45,6 +46,7 @@ import { hasOutdatedRoutes, store, subscribeTo } from "../store.js";
 /**
  * @typedef {object} AccessPoint
  * @property {string} bssid
+ * @property {string | null} place
  * @property {string} site
  * @property {number} headset_count
  * @property {number | null} on_time_percent
@@ -73,17 +75,28 @@ function createNodeTable(role, heading, loadColumns) {
   /** @type {(version: number | null, lag: number | null) => number | null} */
   const computeLag = (version, lag) =>
     version !== null && lag !== null && hasOutdatedRoutes() ? store.newestVersion - version : lag;
-  const rows = nodes.map(({ name, leader, site, health, applied_version, version_lag, load }) => [
-    leader ? `${name} (leader)` : name,
-    site,
-    createBadge(health, HEALTH_KINDS[health] ?? "warning"),
-    ...[
-      applied_version,
-      computeLag(applied_version, version_lag),
-      ...Object.values(loadColumns).map((field) => load?.[field]),
-    ].map((value) => value?.toLocaleString([], { maximumFractionDigits: 0 })),
-  ]);
-  const headings = [heading, "Site", "Health", "Version", "Version lag", ...Object.keys(loadColumns)];
+  const rows = nodes.map(
+    ({ name, leader, site, health, software_version, applied_version, version_lag, load }) => [
+      leader ? `${name} (leader)` : name,
+      site,
+      createBadge(health, HEALTH_KINDS[health] ?? "warning"),
+      ...[
+        applied_version,
+        computeLag(applied_version, version_lag),
+        ...Object.values(loadColumns).map((field) => load?.[field]),
+      ].map((value) => value?.toLocaleString([], { maximumFractionDigits: 0 })),
+      software_version ?? (health === "unreachable" ? "" : "Before 0.3.0"),
+    ],
+  );
+  const headings = [
+    heading,
+    "Site",
+    "Health",
+    "Version",
+    "Version lag",
+    ...Object.keys(loadColumns),
+    "Software",
+  ];
   return createTable(headings, rows, `There is no ${heading.toLowerCase()}.`);
 }
 
@@ -164,7 +177,7 @@ function createSiteFigure({ site, samples, late_periods, outages = [] }, { inter
 /** @param {AccessPoint[]} accessPoints */
 function createAccessPointTable(accessPoints) {
   const rows = accessPoints.map((point) => [
-    point.bssid,
+    point.place ? `${point.place} (${point.bssid})` : point.bssid,
     point.site,
     point.headset_count.toFixed(0),
     point.on_time_percent === null ? "" : `${point.on_time_percent.toFixed(2)}%`,

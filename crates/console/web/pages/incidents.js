@@ -1,4 +1,4 @@
-// What was said and heard on one channel: playback, receipts, holes, route changes and alarms.
+// What was said and heard on one channel, or by one person: playback, receipts, holes, route changes and alarms.
 
 import { appendQuery, getJson, session } from "../api.js";
 import {
@@ -21,8 +21,8 @@ import { store } from "../store.js";
 
 /** @typedef {{user: string, played_frame_count: number | null, inaudible_frame_count: number, text: string}} Receipt */
 /** @typedef {{frame_count: number, has_audio: boolean, listeners: Receipt[]}} Burst */
-/** @typedef {{kind: string, time: string, until: string | null, user: string | null, text: string, burst?: Burst}} TimelineEvent */
-/** @typedef {{channel: string, channel_id: string, from: string, until: string, events: TimelineEvent[], warnings: string[], damaged: boolean}} Timeline */
+/** @typedef {{kind: string, time: string, until: string | null, user: string | null, text: string, burst?: Burst, channel?: string, channel_id?: string}} TimelineEvent */
+/** @typedef {{channel: string, channel_id: string, user?: string, from: string, until: string, events: TimelineEvent[], warnings: string[], damaged: boolean}} Timeline */
 
 const DEFAULT_DURATION_MS = 600_000;
 /** A listener who played less of a burst is highlighted. */
@@ -58,10 +58,11 @@ function createReceipts({ frame_count, listeners }) {
 /**
  * @param {Timeline} timeline
  * @param {AbortSignal} signal
+ * @param {(channelId: string) => unknown} showChannel Shows that channel's timeline of the same interval.
  */
-function createTimelinePanel(timeline, signal) {
+function createTimelinePanel(timeline, signal, showChannel) {
   const { channel, channel_id, from, until, events, warnings, damaged } = timeline;
-  const canPlay = session.can_play_recordings;
+  const canPlay = session.can_play_recordings && !timeline.user;
   const position = createElement("span", { className: "secondary", role: "timer" });
   const stopButton = Object.assign(
     createButton("Stop", () => player.stopPlayback()),
@@ -87,20 +88,24 @@ function createTimelinePanel(timeline, signal) {
       );
     });
 
-  const rows = events.map(({ kind, time, until: end, user, text, burst }) => [
-    createElement("time", { dateTime: time }, formatSecond(time)),
-    createBadge(...(EVENT_KINDS[kind] ?? [kind, ""])),
-    user,
-    createElement("div", {}, createElement("p", {}, text), ...(burst ? createReceipts(burst) : [])),
-    canPlay &&
-      burst?.has_audio &&
-      createRow(
-        createButton("Play", () => playInterval(time, end ?? until), "link"),
-        createButton("Play from here", () => playInterval(time, until), "link"),
-      ),
-  ]);
+  const rows = events.map(
+    ({ kind, time, until: end, user, text, burst, channel: eventChannel, channel_id: eventChannelId }) => [
+      createElement("time", { dateTime: time }, formatSecond(time)),
+      createBadge(...(EVENT_KINDS[kind] ?? [kind, ""])),
+      user,
+      createElement("div", {}, createElement("p", {}, text), ...(burst ? createReceipts(burst) : [])),
+      eventChannel
+        ? createButton(eventChannel, () => showChannel(eventChannelId ?? ""), "link")
+        : canPlay &&
+          burst?.has_audio &&
+          createRow(
+            createButton("Play", () => playInterval(time, end ?? until), "link"),
+            createButton("Play from here", () => playInterval(time, until), "link"),
+          ),
+    ],
+  );
   const table = createTable(
-    ["Time", "Kind", "User", "Event", ""],
+    ["Time", "Kind", "User", "Event", timeline.user ? "Channel" : ""],
     rows,
     "Nothing happened in this interval.",
   );
@@ -122,9 +127,15 @@ function createTimelinePanel(timeline, signal) {
         createElement("span", "secondary", "Each playback and export is audited."),
         position,
       )
-    : createElement("p", "secondary", "Playback and export need a right that an admin can grant.");
+    : createElement(
+        "p",
+        "secondary",
+        timeline.user
+          ? "Open a channel for its recording, and for everyone's receipts."
+          : "Playback and export need a right that an admin can grant.",
+      );
   return createPanel(
-    `${channel}, ${formatTime(from)} to ${formatSecond(until)}`,
+    `${timeline.user ?? channel}, ${formatTime(from)} to ${formatSecond(until)}`,
     ...warnings.map((warning) => createElement("p", `banner ${damaged ? "danger" : "warning"}`, warning)),
     controls,
     overview.element,
@@ -136,21 +147,40 @@ function createTimelinePanel(timeline, signal) {
 export function createIncidentPage(signal) {
   const result = createElement("div", "timeline");
   let controller = new AbortController();
-  const fields = [
-    createNameField("Channel", "channel", () => store.channels.values()),
-    createField("From (default: 10 minutes before)", "from", { type: "datetime-local", step: "1" }),
-    createField("Until (default: now)", "until", { type: "datetime-local", step: "1" }),
-  ];
-  const form = createForm(fields, "Show", async (values) => {
+  /** @param {import("../api.js").Query} query */
+  async function showTimeline(query) {
     controller.abort();
     controller = new AbortController();
     result.replaceChildren();
+    const timeline = await getJson("/v1/timeline", query);
+    /** @type {(channelId: string) => Promise<void>} */
+    const showChannel = (channelId) => showTimeline({ ...query, user: undefined, channel_id: channelId });
+    result.replaceChildren(
+      createTimelinePanel(timeline, AbortSignal.any([signal, controller.signal]), showChannel),
+    );
+  }
+  const nameFields = [
+    createNameField("Channel", "channel", () => store.channels.values()),
+    createNameField("Or person", "user", () => store.users.values()),
+  ];
+  const inputs = nameFields.flatMap((field) => [...field.querySelectorAll("input")]);
+  inputs.forEach((input, index) =>
+    input.addEventListener("input", () => {
+      input.required = true;
+      Object.assign(inputs[1 - index], { value: "", required: false });
+    }),
+  );
+  const fields = [
+    ...nameFields,
+    createField("From (default: 10 minutes before)", "from", { type: "datetime-local", step: "1" }),
+    createField("Until (default: now)", "until", { type: "datetime-local", step: "1" }),
+  ];
+  const form = createForm(fields, "Show", (values) => {
     const untilMs = values.until ? Date.parse(values.until) : Date.now();
     const fromMs = values.from ? Date.parse(values.from) : untilMs - DEFAULT_DURATION_MS;
     const [from, until] = [fromMs, untilMs].map((time) => new Date(time).toISOString());
-    const query = { channel: values.channel.trim(), from, utc_offset_s: getUtcOffsetS(fromMs) };
-    const timeline = await getJson("/v1/timeline", { ...query, until });
-    result.replaceChildren(createTimelinePanel(timeline, AbortSignal.any([signal, controller.signal])));
+    const [channel, user] = [values.channel.trim(), values.user.trim()];
+    return showTimeline({ channel, user, from, until, utc_offset_s: getUtcOffsetS(fromMs) });
   });
   return [createPanel("Incident timeline", form), result];
 }

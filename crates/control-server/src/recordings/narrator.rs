@@ -142,7 +142,7 @@ impl Narrator {
     }
 
     pub fn format_time(&self, time_ms: i64) -> String {
-        self.utc_offset.to_datetime(to_timestamp(time_ms)).strftime("%T").to_string()
+        format_time(time_ms, self.utc_offset)
     }
 
     pub fn format_interval(&self, interval: &Interval) -> String {
@@ -203,4 +203,8 @@ impl Narrator {
             text,
         }
     }
+}
+
+pub fn format_time(time_ms: i64, utc_offset: Offset) -> String {
+    utc_offset.to_datetime(to_timestamp(time_ms)).strftime("%T").to_string()
 }

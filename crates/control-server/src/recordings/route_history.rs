@@ -50,7 +50,7 @@ pub struct Transition {
 
 impl Transition {
     /// Returns whether `revision` is known to have held until this transition.
-    fn follows_revision(&self, revision: Revision) -> bool {
+    pub fn follows_revision(&self, revision: Revision) -> bool {
         self.base == revision && !self.record.as_ref().is_some_and(|record| record.is_recovered())
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::tz::Offset;
-use quayvox_api::types::{BurstDetails, Timeline, TimelineEvent, TimelineEventKind as Kind};
+use quayvox_api::types::{Alert, BurstDetails, Timeline, TimelineEvent, TimelineEventKind as Kind};
 use quayvox_evidence::*;
 use quayvox_protocol::recording::{AlarmRecord, EvidenceLevel, FRAME_MS, Query, Span};
 use quayvox_routing::{ChannelId, EntityKind, Role, Route, UserId, fold_name};
@@ -46,7 +46,7 @@ pub struct Incident {
     pub utc_offset: Offset,
 }
 
-fn create_event(
+pub fn create_event(
     kind: Kind,
     interval: Interval,
     user: Option<String>,
@@ -54,7 +54,23 @@ fn create_event(
 ) -> TimelineEvent {
     let until =
         (!interval.is_empty() && interval.end != i64::MAX).then(|| to_timestamp(interval.end));
-    TimelineEvent { kind, time: to_timestamp(interval.start), until, user, text, burst: None }
+    let (time, (burst, channel, channel_id)) = (to_timestamp(interval.start), Default::default());
+    TimelineEvent { kind, time, until, user, text, burst, channel, channel_id }
+}
+
+/// Returns the time for which `alert` was open, and its sentence.
+pub fn describe_emergency(
+    alert: &Alert,
+    format_time: impl Fn(i64) -> String,
+) -> (Interval, String) {
+    let end_ms = alert.acknowledged_at.map_or(i64::MAX, |time| time.as_millisecond());
+    let text = match &alert.acknowledged_by {
+        Some(name) => {
+            format!("Raised an emergency, which {name} acknowledged at {}.", format_time(end_ms))
+        }
+        None => "Raised an emergency, which is still open.".into(),
+    };
+    (alert.raised_at.as_millisecond()..end_ms, text)
 }
 
 /// Returns a marker for each hole of `timeline`, and for each burst whose copies differ.
@@ -211,6 +227,7 @@ impl Incident {
         Timeline {
             channel: channel.map(|channel| channel.name.to_string()).unwrap_or_default(),
             channel_id: format_channel_id([&self.history]),
+            user: None,
             from: to_timestamp(self.interval.start),
             until: to_timestamp(self.interval.end),
             events,
@@ -509,15 +526,8 @@ impl Incident {
         }
         let since = Some(to_timestamp(self.interval.start));
         for alert in crate::routes::alerts::collect_alerts(&self.state, since) {
-            let end_ms = alert.acknowledged_at.map_or(i64::MAX, |time| time.as_millisecond());
-            let text = match alert.acknowledged_by {
-                Some(name) => format!(
-                    "Raised an emergency, which {name} acknowledged at {}.",
-                    narrator.format_time(end_ms)
-                ),
-                None => "Raised an emergency, which is still open.".into(),
-            };
-            let raised_at_ms = alert.raised_at.as_millisecond();
+            let (times, text) = describe_emergency(&alert, |time_ms| narrator.format_time(time_ms));
+            let raised_at_ms = times.start;
             let mut sender = alert.user;
             // The id may be that of another cluster's user.
             if let Some(time_ms) =
@@ -530,7 +540,7 @@ impl Incident {
                     None => {}
                 }
             }
-            add_event(Kind::Emergency, raised_at_ms..end_ms, sender.0, text);
+            add_event(Kind::Emergency, times, sender.0, text);
         }
         events.extend(cutoffs);
         events

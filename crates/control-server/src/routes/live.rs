@@ -8,6 +8,7 @@ use quayvox_api::types::*;
 use quayvox_node::monitoring::{Monitor, encode_metrics};
 
 use super::prelude::*;
+use crate::history::RETENTION_S;
 use crate::http::ConnectionCloser;
 use crate::soft_state::HISTORY_DURATION_S;
 
@@ -54,9 +55,12 @@ async fn get_metrics(caller: Caller) -> String {
     responses((status = OK, body = Quality)))]
 async fn get_quality(caller: Caller, Query(query): Query<QualityQuery>) -> JsonResult<Quality> {
     let window_s = query.window_s.unwrap_or(DEFAULT_WINDOW_S);
-    if !(1..=HISTORY_DURATION_S).contains(&window_s) {
-        let message = format!("window_s must be in 1..={HISTORY_DURATION_S}, got {window_s}");
+    if !(1..=RETENTION_S).contains(&window_s) {
+        let message = format!("window_s must be in 1..={RETENTION_S}, got {window_s}");
         return Err(HttpError::invalid(message));
+    }
+    if window_s > HISTORY_DURATION_S {
+        return Ok(Json(super::history::read_long_quality(&caller, window_s).await?));
     }
     let state = caller.get_state();
     let (history, now) = (&state.soft.quality, Timestamp::now());
@@ -71,6 +75,7 @@ async fn get_quality(caller: Caller, Query(query): Query<QualityQuery>) -> JsonR
         sites: sites.collect(),
         access_points: state.soft.access_points.rank_access_points(
             &state.snapshot.topology,
+            &state.places,
             now,
             window_s,
         ),

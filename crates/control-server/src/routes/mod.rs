@@ -9,8 +9,10 @@ mod devices;
 mod directory;
 mod enrolments;
 mod explain;
+mod history;
 mod live;
 mod openid;
+mod person_timeline;
 mod recordings;
 mod recovery;
 mod renewal;
@@ -72,6 +74,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(directory::build_router())
         .merge(enrolments::build_router())
         .merge(explain::build_router())
+        .merge(history::build_router())
         .merge(live::build_router())
         .merge(openid::build_router())
         .merge(recordings::build_router())

@@ -15,6 +15,7 @@ use quayvox_routing::{Role, Topology};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::block_in_place;
 
+use super::person_timeline::read_person_timeline;
 use super::prelude::*;
 use super::to_timestamp;
 use crate::recordings::archive::{write_archive, write_mix};
@@ -45,11 +46,14 @@ pub fn build_router() -> ApiRouter {
         .routes(routes!(set_recording_right))
 }
 
-/// List a channel's bursts, receipts, holes, route changes and alarms
+/// List a channel's or a person's bursts, receipts, holes, route changes and alarms
 #[utoipa::path(get, path = "/v1/timeline", params(TimelineQuery),
     responses((status = OK, body = Timeline)))]
 async fn get_timeline(caller: Caller, Query(query): Query<TimelineQuery>) -> HttpResult<Response> {
     let _slot = REQUEST_SLOTS.acquire().await;
+    if let Some(name) = &query.user {
+        return Ok(Json(read_person_timeline(&caller, name, &query).await?).into_response());
+    }
     let incidents = fetch_incidents(&caller, &query, false).await?;
     Ok(block_in_place(|| Json(join_timelines(&incidents, query.holes_only).0).into_response()))
 }
@@ -104,7 +108,7 @@ async fn set_recording_right(
     Ok(Json(request))
 }
 
-fn parse_interval(query: &TimelineQuery, now_ms: i64) -> HttpResult<Interval> {
+pub(super) fn parse_interval(query: &TimelineQuery, now_ms: i64) -> HttpResult<Interval> {
     let TimelineQuery { from, until, .. } = query;
     let interval = from.as_millisecond()..until.as_millisecond().min(now_ms);
     let requirement = if interval.start >= now_ms {
@@ -130,7 +134,7 @@ pub(super) async fn read_state_with_routes(
 }
 
 /// A part of a query's interval, with the state whose audit log has it.
-type HistoryPart = (Arc<NodeState>, RouteHistory, Interval);
+pub(super) type HistoryPart = (Arc<NodeState>, RouteHistory, Interval);
 
 /// Splits `interval` at each restore that replaced an audit log which has the selected channel.
 fn split_history(
@@ -158,7 +162,7 @@ fn split_history(
     parts
 }
 
-fn authorize_history(
+pub(super) fn authorize_history(
     caller: &Caller,
     selector: &ChannelSelector,
     (state, history, _): &HistoryPart,
@@ -197,9 +201,12 @@ async fn fetch_incidents(
     query: &TimelineQuery,
     includes_audio: bool,
 ) -> HttpResult<Vec<Incident>> {
-    let get_time_ms = || caller.server.control.get_time().as_millisecond();
+    if query.user.is_some() {
+        return Err(HttpError::invalid("user selects only a timeline; export one of its channels"));
+    }
+    let now_ms = caller.server.control.get_time().as_millisecond();
     let (interval, utc_offset) =
-        (parse_interval(query, get_time_ms())?, parse_utc_offset(query.utc_offset_s)?);
+        (parse_interval(query, now_ms)?, parse_utc_offset(query.utc_offset_s)?);
     let present = read_state_with_routes(caller, &interval).await?;
     let selector = ChannelSelector::from_query(query)?;
     let parts = block_in_place(|| split_history(&present, &selector, &interval));
@@ -218,8 +225,7 @@ async fn fetch_incidents(
         let message = "the cluster has no recorder; add one with `ctl node add --role recorder`";
         return Err(HttpError::invalid(message));
     }
-    let delay_ms = (interval.end + ARRIVAL_DELAY_MS - get_time_ms()).clamp(0, ARRIVAL_DELAY_MS);
-    tokio::time::sleep(Duration::from_millis(delay_ms as u64)).await;
+    wait_for_arrival(caller, &interval).await;
     let mut incidents = Vec::new();
     for part in parts {
         incidents.push(fetch_incident(caller, topology, part, utc_offset, includes_audio).await?);
@@ -227,7 +233,14 @@ async fn fetch_incidents(
     Ok(incidents)
 }
 
-async fn fetch_incident(
+/// Waits until the recorders have the speech of `interval`.
+pub(super) async fn wait_for_arrival(caller: &Caller, interval: &Interval) {
+    let now_ms = caller.server.control.get_time().as_millisecond();
+    let delay_ms = (interval.end + ARRIVAL_DELAY_MS - now_ms).clamp(0, ARRIVAL_DELAY_MS);
+    tokio::time::sleep(Duration::from_millis(delay_ms as u64)).await;
+}
+
+pub(super) async fn fetch_incident(
     caller: &Caller,
     topology: &Topology,
     (state, mut history, interval): HistoryPart,

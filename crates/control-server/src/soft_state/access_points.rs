@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use imbl::OrdMap;
 use jiff::Timestamp;
 use quayvox_api::types::AccessPointQuality;
+use quayvox_control::Places;
 use quayvox_protocol::access::{ListenerStatistics, format_bssid};
 use quayvox_routing::{SiteId, Topology};
 
@@ -19,18 +20,45 @@ const MIN_IMPAIRMENT_PERCENT: f32 = 1.0;
 /// The part of the 60 ms deadline that the network may use.
 const MAX_ROUND_TRIP_MICROS: u32 = 28_000;
 
-/// Sums over reports.
+/// What one report says about its headset's access point.
+pub struct LinkFigures {
+    pub frames: FrameCounts,
+    /// 0 unless the headset's own link was impaired. A listener on a clean link misses frames because
+    /// of the talker's access point.
+    pub attributed_late_count: u64,
+    /// Contended, congested, loss and power save.
+    pub percents: [f32; 4],
+}
+
+impl From<&ListenerStatistics> for LinkFigures {
+    fn from(statistics: &ListenerStatistics) -> Self {
+        let percents = [
+            statistics.contended_percent,
+            statistics.congested_percent,
+            statistics.uplink_loss_percent.max(statistics.downlink_loss_percent),
+            100.0 * f32::from(statistics.has_power_save),
+        ];
+        let frames = FrameCounts::from_statistics(statistics);
+        let is_impaired = percents.iter().any(|percent| *percent >= MIN_IMPAIRMENT_PERCENT)
+            || statistics.round_trip_micros > MAX_ROUND_TRIP_MICROS;
+        Self {
+            frames,
+            attributed_late_count: if is_impaired { frames.expected - frames.on_time } else { 0 },
+            percents: percents
+                .map(|percent| if percent.is_nan() { 0.0 } else { percent.clamp(0.0, 100.0) }),
+        }
+    }
+}
+
+/// Sums of [`LinkFigures`] over reports.
 #[derive(Clone, Copy, Default)]
 struct Totals {
     frames: FrameCounts,
-    /// The late frames of reports whose own link was impaired. A listener on a clean link misses
-    /// frames because of the talker's access point.
     attributed_late_count: u64,
     report_count: u32,
     /// The report intervals that had a report.
     interval_count: u32,
     latest_interval: i64,
-    /// Contended, congested, loss and power save.
     percents: [f32; 4],
     signal_sum_dbm: i64,
     signal_count: u32,
@@ -74,23 +102,14 @@ impl AccessPointHistory {
         if bucket.len() >= MAX_ACCESS_POINT_COUNT && !bucket.contains_key(&key) {
             return;
         }
-        let percents = [
-            statistics.contended_percent,
-            statistics.congested_percent,
-            statistics.uplink_loss_percent.max(statistics.downlink_loss_percent),
-            100.0 * f32::from(statistics.has_power_save),
-        ];
-        let frames = FrameCounts::from_statistics(statistics);
-        let is_impaired = percents.iter().any(|percent| *percent >= MIN_IMPAIRMENT_PERCENT)
-            || statistics.round_trip_micros > MAX_ROUND_TRIP_MICROS;
+        let LinkFigures { frames, attributed_late_count, percents } = statistics.into();
         *bucket.entry(key).or_default() += Totals {
             frames,
-            attributed_late_count: if is_impaired { frames.expected - frames.on_time } else { 0 },
+            attributed_late_count,
             report_count: 1,
             interval_count: 1,
             latest_interval: time.as_second() / REPORT_INTERVAL_S,
-            percents: percents
-                .map(|percent| if percent.is_nan() { 0.0 } else { percent.clamp(0.0, 100.0) }),
+            percents,
             signal_sum_dbm: access_point.signal_dbm.unwrap_or(0).clamp(-128, 0).into(),
             signal_count: access_point.signal_dbm.is_some().into(),
         };
@@ -101,6 +120,7 @@ impl AccessPointHistory {
     pub fn rank_access_points(
         &self,
         topology: &Topology,
+        places: &Places,
         now: Timestamp,
         window_s: i64,
     ) -> Vec<AccessPointQuality> {
@@ -117,6 +137,7 @@ impl AccessPointHistory {
                 100.0 * totals.attributed_late_count as f64 / totals.frames.expected.max(1) as f64;
             let row = AccessPointQuality {
                 bssid: format_bssid(bssid),
+                place: places.find_place(bssid).map(|place| place.name.clone()),
                 site: topology.sites.get(&site)?.name.to_string(),
                 headset_count: report_count / f64::from(totals.interval_count.max(1)),
                 frame_count: totals.frames.expected,

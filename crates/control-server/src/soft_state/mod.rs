@@ -23,7 +23,11 @@ use quayvox_routing::{
     ChannelId, HeadsetId, NodeId, Revision, SiteId, Snapshot, Topology, UserId, UserKind,
 };
 
-pub use quality::{HISTORY_DURATION_S, QualityHistory};
+pub use access_points::LinkFigures;
+pub use quality::{
+    FrameCounts, HISTORY_DURATION_S, POOR_LOSS_PERCENT, QualityHistory, TARGET_ON_TIME_PERCENT,
+    find_late_periods,
+};
 pub use thread::SoftStateThread;
 
 /// One headset's connection to one relay that hears it.
@@ -57,6 +61,7 @@ pub struct SoftState {
     observed_times: Option<(Instant, Instant)>,
     pub quality: quality::QualityHistory,
     pub access_points: access_points::AccessPointHistory,
+    pub collector: crate::history::Collector,
     pub sightings: sightings::Sightings,
     /// Reports name certificates, and readers ask about the users who hold them in these routes.
     pub routes: Snapshot,
@@ -100,10 +105,21 @@ impl SoftState {
         if let Some(statistics) = &report.statistics {
             self.quality.add_statistics(wall_time, site, statistics);
             self.access_points.add_statistics(wall_time, site, statistics);
+            self.collector.add_statistics(wall_time, (user, headset), site, statistics);
         }
         let is_heard = report.is_attached && report.is_reachable;
         let sessions = self.iter_last_sessions(user).filter(|session| session.headset == headset);
         let sessions: Vec<ReportedSession> = sessions.cloned().collect();
+        let mut hearing =
+            sessions.iter().filter(|session| self.relays.contains_key(&session.relay));
+        if is_heard && hearing.clone().next().is_none() {
+            self.collector.record_return(wall_time, (user, headset));
+        } else if !is_heard
+            && hearing.next().is_some_and(|last| last.relay == relay)
+            && hearing.next().is_none()
+        {
+            self.collector.record_departure(wall_time, (user, headset), report.is_attached);
+        }
         let previous_link = sessions.first().map(|session| session.link).unwrap_or_default();
         let link = report.statistics.as_ref().map_or(previous_link, Into::into);
         for session in &sessions {

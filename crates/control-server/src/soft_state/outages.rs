@@ -11,12 +11,16 @@ use super::SoftState;
 const MAX_CALL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl SoftState {
+    /// Returns whether relays have had the time to report since this node started, or was paused.
+    pub fn has_settled(&self) -> bool {
+        self.observed_times.is_some_and(|(first, last)| last - first >= STATUS_TIMEOUT)
+    }
+
     pub fn record_outages(&mut self, now: Instant, time: Timestamp, topology: &Topology) {
         let continued = self.observed_times.filter(|(_, last)| now - *last < MAX_CALL_INTERVAL);
         let started_at = continued.map_or(now, |(first, _)| first);
         self.observed_times = Some((started_at, now));
-        // Relays need this long to report to a node that has just started, or was paused.
-        if now - started_at < STATUS_TIMEOUT {
+        if !self.has_settled() {
             return;
         }
         for &site in topology.sites.keys() {

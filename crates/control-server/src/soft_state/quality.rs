@@ -14,12 +14,12 @@ pub const HISTORY_DURATION_S: i64 = 12 * 3600;
 pub(super) const BUCKET_DURATION_S: i64 = 10;
 const MAX_SAMPLE_COUNT: i64 = 360;
 /// Twice the loss that repair is designed for.
-const POOR_LOSS_PERCENT: f32 = 10.0;
+pub const POOR_LOSS_PERCENT: f32 = 10.0;
 const POOR_ON_TIME_PERCENT: f64 = 97.0;
 /// Fewer frames than this say nothing about a link.
 const MIN_FRAME_COUNT: u64 = 100;
 /// The promised share.
-const TARGET_ON_TIME_PERCENT: f64 = 99.0;
+pub const TARGET_ON_TIME_PERCENT: f64 = 99.0;
 const CURRENT_WINDOW_S: i64 = 60;
 /// With fewer frames in `CURRENT_WINDOW_S`, one roam would miss the target.
 const MIN_SITE_FRAME_COUNT: u64 = 1000;
@@ -49,6 +49,12 @@ impl FrameCounts {
 
     pub(super) fn get_on_time_percent(self) -> f64 {
         100.0 * self.on_time as f64 / self.expected as f64
+    }
+
+    /// `start` is in Unix seconds.
+    pub fn to_sample(self, start: i64) -> QualitySample {
+        let (frame_count, on_time_percent) = (self.expected, self.get_on_time_percent());
+        QualitySample { time: to_timestamp(start), frame_count, on_time_percent }
     }
 }
 
@@ -134,6 +140,13 @@ impl QualityHistory {
         }
     }
 
+    /// Returns whether an outage of `site` was recorded in the second of `time`, or the one before.
+    pub fn has_outage(&self, site: SiteId, time: Timestamp) -> bool {
+        self.last_outages
+            .get(&site)
+            .is_some_and(|(start, end)| (*start..=*end).contains(&time.as_second()))
+    }
+
     pub fn export_outages(&self, starts: Range<i64>) -> Vec<StoredOutage> {
         let outages = self.outages.range((starts.start, SiteId(0))..(starts.end, SiteId(0)));
         outages.map(|(key, end)| (*key, *end)).collect()
@@ -216,34 +229,20 @@ impl QualityHistory {
         window_s: i64,
     ) -> Vec<QualitySample> {
         let intervals = self.collect_intervals(site, now, window_s);
-        let samples = intervals.into_iter().map(|(start, counts)| QualitySample {
-            time: to_timestamp(start),
-            frame_count: counts.expected,
-            on_time_percent: counts.get_on_time_percent(),
-        });
-        samples.collect()
+        intervals.into_iter().map(|(start, counts)| counts.to_sample(start)).collect()
     }
 
-    /// An interval in which nobody listened does not end a period.
     pub fn collect_late_periods(
         &self,
         site: SiteId,
         now: Timestamp,
         window_s: i64,
     ) -> Vec<LatePeriod> {
-        let is_late = |(_, counts): &(i64, FrameCounts)| {
-            counts.get_on_time_percent() < TARGET_ON_TIME_PERCENT
-        };
-        let intervals = self.collect_intervals(site, now, window_s);
-        let runs = intervals.split(|interval| !is_late(interval));
-        let periods = runs.filter_map(|run| {
-            Some(LatePeriod {
-                from: to_timestamp(run.first()?.0),
-                until: to_timestamp(run.last()?.0 + self.get_interval_s(window_s)).min(now),
-                on_time_percent: sum_counts(run).get_on_time_percent(),
-            })
-        });
-        periods.collect()
+        find_late_periods(
+            &self.collect_intervals(site, now, window_s),
+            self.get_interval_s(window_s),
+            now,
+        )
     }
 
     /// Returns the last minute's on-time percentage, if it is below the target.
@@ -267,6 +266,24 @@ impl QualityHistory {
         }
         gaps
     }
+}
+
+/// `intervals` omits those in which nobody listened, so they end no period.
+pub fn find_late_periods(
+    intervals: &[(i64, FrameCounts)],
+    interval_s: i64,
+    now: Timestamp,
+) -> Vec<LatePeriod> {
+    let runs =
+        intervals.split(|(_, counts)| counts.get_on_time_percent() >= TARGET_ON_TIME_PERCENT);
+    let periods = runs.filter_map(|run| {
+        Some(LatePeriod {
+            from: to_timestamp(run.first()?.0),
+            until: to_timestamp(run.last()?.0 + interval_s).min(now),
+            on_time_percent: sum_counts(run).get_on_time_percent(),
+        })
+    });
+    periods.collect()
 }
 
 fn sum_counts(intervals: &[(i64, FrameCounts)]) -> FrameCounts {

@@ -128,8 +128,14 @@ fn ranks_access_points_and_separates_congestion_from_loss() {
         fixture.send_report(1, SessionReport { statistics, ..build_report(1) });
     }
     let (soft, topology) = (&fixture.state.soft, &fixture.state.replicated.snapshot.topology);
-    let rank =
-        |window_s| soft.access_points.rank_access_points(topology, fixture.wall_time, window_s);
+    let rank = |window_s| {
+        soft.access_points.rank_access_points(
+            topology,
+            &Default::default(),
+            fixture.wall_time,
+            window_s,
+        )
+    };
     let orders = [600, 7200]
         .map(|window_s| String::from_iter(rank(window_s).iter().map(|row| &row.bssid[16..])));
     assert_eq!(orders, ["342", "3412"]);
@@ -162,7 +168,12 @@ fn a_talkers_lossy_access_point_outranks_those_of_its_listeners() {
         fixture.send_report(1, SessionReport { statistics, ..build_report(1) });
     }
     let (soft, topology) = (&fixture.state.soft, &fixture.state.replicated.snapshot.topology);
-    let rows = soft.access_points.rank_access_points(topology, fixture.wall_time, 600);
+    let rows = soft.access_points.rank_access_points(
+        topology,
+        &Default::default(),
+        fixture.wall_time,
+        600,
+    );
     assert_eq!(String::from_iter(rows.iter().map(|row| &row.bssid[16..])), "321");
 }
 

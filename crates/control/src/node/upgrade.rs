@@ -45,7 +45,7 @@ pub(super) fn needs_newest_rules(request: &Request) -> bool {
         Some(Command::Restore(restore)) => {
             State::decode(&restore.backup).is_ok_and(|state| state.rules_version >= RULES_VERSION)
         }
-        Some(Command::PutProviderSession(_)) => true,
+        Some(Command::PutProviderSession(_) | Command::ImportPlaces(_)) => true,
         _ => false,
     }
 }

@@ -223,6 +223,7 @@ impl State {
             Command::DismissScheduled(id) => schedules.dismiss_schedule(request, id)?,
             Command::KeepScheduled(id) => schedules.keep_schedule(request, id, principals)?,
             Command::SuspendScheduled(id) => schedules.suspend_schedule(id)?,
+            Command::ImportPlaces(import) => self.places.import_places(import)?,
             Command::LogAdministration(summary) => summary.clone(),
         };
         if request.has_rule(Rule::LoggedSites) {

@@ -211,6 +211,10 @@ impl<'a> BackupMerge<'a> {
         restored.certificates.records.extend(current.certificates.records.clone());
         restored.enrolments.headsets.extend(current.enrolments.headsets.clone());
         restored.enrolments.revocation_count = current.enrolments.revocation_count;
+        // Like nodes, access points are the running installation's.
+        if current.places.count_places() > 0 {
+            restored.places = current.places.clone();
+        }
         if !current.principals.accounts.is_empty() {
             restored.principals.accounts = current.principals.accounts.clone();
         }

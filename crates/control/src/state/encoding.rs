@@ -104,6 +104,8 @@ struct StateRecord {
     /// In the same order.
     #[prost(bool, repeated, tag = 122)]
     repair_flags: Vec<bool>,
+    #[prost(message, repeated, tag = 130)]
+    places: Vec<Place>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -170,6 +172,7 @@ impl State {
             enrolment_revocation_count: self.enrolments.revocation_count,
             certificates: clone_records(self.certificates.records.values()),
             badges: self.badges.to_stored(),
+            places: self.places.iter_places().cloned().collect(),
             voices: self.voices.iter_records().cloned().collect(),
             schedules: clone_records(self.schedules.records.values()),
             displaced_schedules: self.displaced_schedules.clone().into_iter().collect(),
@@ -248,6 +251,7 @@ impl State {
                 records: index_records(record.certificates, |record| record.device),
             },
             badges: record.badges.unwrap_or_default().into(),
+            places: record.places.into_iter().collect(),
             voices: record.voices.into_iter().collect(),
             schedules: Schedules {
                 records: index_records(record.schedules, |schedule| schedule.id.clone()),

@@ -24,6 +24,7 @@ mod limits;
 mod losses;
 mod merge;
 mod node_rules;
+mod places;
 mod prepared;
 #[cfg(test)]
 mod prepared_tests;
@@ -70,6 +71,7 @@ pub use encoding::StoredDataError;
 pub use enrolments::{Enrolments, build_revocations};
 pub use headset_commands::{HeadsetAction, HeadsetCommand, HeadsetRequest};
 pub(crate) use losses::summarize_loss;
+pub use places::{Place, PlaceImport, Places};
 pub use prepared::PreparedRequest;
 pub use principals::{Principals, TOKEN_ACTOR_PREFIX};
 pub use provider_sessions::ProviderSession;
@@ -89,6 +91,7 @@ pub struct State {
     pub enrolments: Enrolments,
     pub certificates: Certificates,
     pub badges: Badges,
+    pub places: Places,
     voices: voices::Voices,
     pub schedules: Schedules,
     /// The due time, by id, of each pending schedule that a restore removed and nobody cancelled.

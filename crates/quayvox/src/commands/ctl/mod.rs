@@ -8,6 +8,7 @@ mod channels;
 mod context;
 mod devices;
 mod enrolments;
+mod history;
 mod node_enrolment;
 mod nodes;
 mod output;
@@ -72,6 +73,9 @@ enum Command {
     Change(changes::ChangeCommand),
     #[command(flatten)]
     Status(status::StatusCommand),
+    /// Show up to 90 days of quality, talk time, peaks and headroom
+    #[command(after_help = "Example:\n  quayvox ctl history --days 30 --search 'Berth 3'")]
+    History(history::HistoryArguments),
     #[command(flatten)]
     Audit(audit::AuditCommand),
     #[command(flatten)]
@@ -168,6 +172,7 @@ async fn dispatch_command(
         Command::Patch(command) => patches::run_command(command, &context?).await,
         Command::Change(command) => changes::run_command(command, &context?).await,
         Command::Status(command) => status::run_command(command, &context?).await,
+        Command::History(arguments) => history::run_command(arguments, &context?).await,
         Command::Audit(command) => audit::run_command(command, &context?).await,
         Command::Enrolment(command) => enrolments::run_command(command, &context?).await,
         Command::Ca(command) => authority::run_command(command, &context?).await,

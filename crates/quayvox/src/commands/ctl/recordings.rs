@@ -21,8 +21,7 @@ use super::{CommandError, Context};
 const MIN_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(clap::Args)]
-pub struct Selection {
-    channel: String,
+pub struct Period {
     /// The start; local unless it has a UTC offset
     #[arg(long, value_name = "TIME", value_parser = parse_local_time)]
     from: Timestamp,
@@ -37,16 +36,25 @@ pub enum RecordingCommand {
     #[command(after_help = "Example:\n  quayvox ctl recording export 'Crane 4' \
         --from '2027-01-08 14:00' --until '2027-01-08 14:05' --output crane.wav")]
     Export {
+        channel: String,
         #[command(flatten)]
-        selection: Selection,
+        period: Period,
         /// A .wav file gets the mix; a .zip file also the timeline and each burst
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// List a channel's bursts, receipts, holes, route changes and alarms
+    /// List a channel's or a person's bursts, receipts, holes, route changes and alarms
     #[command(after_help = "Example:\n  quayvox ctl recording timeline 'Crane 4' \
         --from '2027-01-08 14:00' --until '2027-01-08 14:05'")]
-    Timeline(Selection),
+    Timeline {
+        #[arg(required_unless_present = "user")]
+        channel: Option<String>,
+        /// A person's name or employee number, instead of a channel
+        #[arg(long, value_name = "NAME", conflicts_with = "channel")]
+        user: Option<String>,
+        #[command(flatten)]
+        period: Period,
+    },
     /// Let an account, or token:NAME, play and export the recordings of its sites
     #[command(after_help = "Example:\n  quayvox ctl recording grant mette")]
     Grant { name: String },
@@ -60,20 +68,22 @@ pub(super) fn get_utc_offset_s(time: Timestamp) -> i32 {
     TimeZone::system().to_offset(time).seconds()
 }
 
-impl From<Selection> for TimelineQuery {
-    fn from(Selection { channel, from, until }: Selection) -> Self {
-        Self { channel, from, until, utc_offset_s: get_utc_offset_s(from), ..Self::default() }
+impl From<Period> for TimelineQuery {
+    fn from(Period { from, until }: Period) -> Self {
+        Self { from, until, utc_offset_s: get_utc_offset_s(from), ..Self::default() }
     }
 }
 
 pub async fn run_command(command: RecordingCommand, context: &Context) -> anyhow::Result<()> {
     let (name, granted) = match command {
-        RecordingCommand::Export { selection, output } => {
-            return export_recording(selection.into(), &output, context).await;
+        RecordingCommand::Export { channel, period, output } => {
+            return export_recording(TimelineQuery { channel, ..period.into() }, &output, context)
+                .await;
         }
-        RecordingCommand::Timeline(selection) => {
-            let timeline =
-                fetch_timeline(&create_client(context).await?, &selection.into()).await?;
+        RecordingCommand::Timeline { channel, user, period } => {
+            let query =
+                TimelineQuery { channel: channel.unwrap_or_default(), user, ..period.into() };
+            let timeline = fetch_timeline(&create_client(context).await?, &query).await?;
             return context.print_value(&timeline, format_timeline);
         }
         RecordingCommand::Grant { name } => (name, true),
@@ -165,7 +175,10 @@ fn format_warnings(warnings: &[String]) -> String {
 
 fn format_timeline(timeline: &Timeline) -> String {
     let mut rows = Vec::new();
-    for TimelineEvent { time, kind, user, text, burst, .. } in timeline.events.iter().cloned() {
+    for TimelineEvent { time, kind, user, text, burst, channel, .. } in
+        timeline.events.iter().cloned()
+    {
+        let text = channel.map_or(text.clone(), |channel| format!("{channel}: {text}"));
         rows.push([format_time(time), kind.to_string(), format_optional(user), text]);
         let listeners = burst.into_iter().flat_map(|burst| burst.listeners);
         rows.extend(

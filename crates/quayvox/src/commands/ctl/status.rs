@@ -1,6 +1,6 @@
 //! `ctl status`, `ctl quality`, `ctl watch` and `ctl alert`.
 
-use quayvox_api::types::{Alert, ClusterStatus, NodeLoad, Quality, QualityQuery};
+use quayvox_api::types::{Alert, ClusterStatus, NodeHealth, NodeLoad, Quality, QualityQuery};
 use quayvox_api::{Request, StreamExt};
 use quayvox_routing::Role;
 
@@ -16,7 +16,7 @@ pub enum StatusCommand {
     /// Show the on-time share that listeners report, per site
     #[command(after_help = "Example:\n  quayvox ctl quality --window-s 600")]
     Quality {
-        /// How far back to go, at most 43200
+        /// How far back to go, at most 7776000 (90 days); over 43200, in whole hours
         #[arg(long, default_value_t = 3600)]
         window_s: i64,
     },
@@ -50,7 +50,8 @@ pub async fn run_command(command: StatusCommand, context: &Context) -> anyhow::R
         StatusCommand::Quality { window_s } => {
             let query = QualityQuery { window_s: Some(window_s) };
             let request = Request::get("/v1/quality").with_query(&query).allow_stale(true);
-            return context.print_response(request, format_quality).await;
+            let client = super::history::create_client(context).await?;
+            return context.print_value(&client.fetch_json(request).await?, format_quality);
         }
         StatusCommand::Watch => return watch_board(context).await,
         StatusCommand::Alert(AlertCommand::List { since }) => {
@@ -100,7 +101,11 @@ pub fn format_status(status: &ClusterStatus) -> String {
             ),
             node.room.as_ref().map_or(node.site.clone(), |room| format!("{} ({room})", node.site)),
             format!("{:?}", node.health).to_lowercase(),
-            format_optional(node.software_version.as_ref()),
+            match (&node.software_version, node.health) {
+                (Some(version), _) => version.clone(),
+                (None, NodeHealth::Unreachable) => "-".into(),
+                (None, _) => "before 0.3.0".into(),
+            },
             format_optional(node.applied_version),
             format_optional(node.load.as_ref().map(|load| format_load(node.role, load))),
         ]
@@ -165,7 +170,10 @@ fn format_quality(quality: &Quality) -> String {
     }
     let access_points = quality.access_points.iter().map(|point| {
         [
-            point.bssid.clone(),
+            point
+                .place
+                .as_ref()
+                .map_or(point.bssid.clone(), |name| format!("{name} ({})", point.bssid)),
             point.site.clone(),
             format!("{:.0}", point.headset_count),
             format_percent(point.on_time_percent),

@@ -100,7 +100,6 @@ def wait_for_checks(provider, count=3):
 
 
 def list_provider_problems(cluster):
-    """Only the leader checks, so each node is asked."""
     clients = [create_client(cluster, cluster.token, node) for node in cluster.control_nodes]
     problems = [item for client in clients for item in client.call_api("/v1/status")["problems"]]
     return [item["message"] for item in problems if item["kind"] == "identity_provider_failing"]
@@ -231,7 +230,7 @@ def test_an_outage_of_the_provider_ends_no_session(port, provider, subject, open
         expect(newcomer.page.get_by_role("alert").first).to_contain_text("use a local account")
         newcomer.submit_sign_in("night")
         expect(newcomer.connection).to_have_text("Live")
-        wait_until(lambda: list_provider_problems(port))
+        wait_until(lambda: len(list_provider_problems(port)) == len(port.control_nodes))
     for settings, text in [
         ({"token_endpoint_status": 503}, "503"),
         ({"token_endpoint_status": 0, "client_secret": "expired"}, "invalid_client"),

@@ -151,6 +151,11 @@ impl Provider {
         result
     }
 
+    /// Fails if the provider does not answer.
+    pub async fn probe_endpoints(&self) -> Result<(), ProviderError> {
+        self.discover_client().await.map(drop)
+    }
+
     async fn fetch_client(&self) -> anyhow::Result<ProviderClient> {
         let metadata =
             CoreProviderMetadata::discover_async(self.issuer.clone(), &self.http).await?;

@@ -102,6 +102,7 @@ pub fn supervise_session(server: &Arc<Server>, record: &ProviderSession) {
             sessions,
             record: record.clone(),
             next_check: now,
+            next_probe: now,
             leader_since: None,
         };
         tokio::spawn(supervisor.run_until_end());
@@ -114,6 +115,7 @@ struct Supervisor {
     /// The newest that this node knows.
     record: ProviderSession,
     next_check: Instant,
+    next_probe: Instant,
     leader_since: Option<Instant>,
 }
 
@@ -160,11 +162,23 @@ impl Supervisor {
         let is_leader = state.accepts_requests && state.status.is_leader();
         self.leader_since = is_leader.then(|| self.leader_since.unwrap_or_else(Instant::now));
         if state.accepts_requests && !is_leader {
-            self.edit_findings(|findings| findings.failure = None);
+            drop(state);
+            self.probe_provider().await;
         } else if Instant::now() >= self.next_check && state.has_current_credentials() {
             return !self.check_with_provider(state, is_recorded).await;
         }
         true
+    }
+
+    /// Lets a follower report an outage too, because a console may follow any node.
+    async fn probe_provider(&mut self) {
+        let Some(provider) = &self.server.openid else { return };
+        if Instant::now() >= self.next_probe {
+            self.next_probe =
+                Instant::now() + Duration::from_secs(provider.config.check_interval_s);
+            let failure = provider.probe_endpoints().await.err().map(|error| error.to_string());
+            self.edit_findings(|findings| findings.failure = failure);
+        }
     }
 
     /// Returns whether the provider was asked.

@@ -105,3 +105,74 @@ impl ProviderSession {
         Ok(Some(summary))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::rollback_tests::adopt_state;
+    use super::super::tests::{apply_command, create_state};
+    use super::*;
+
+    fn build_record(state: &State, role: AccessRole, grant_generation: u64) -> ProviderSession {
+        let (name, provider_identity) = (String::from("sso:mette"), Some("issuer 17".into()));
+        let session = SignInSession {
+            id: "session".into(),
+            account: name.clone(),
+            expires_at_ms: i64::MAX,
+            start_revision: Some(state.snapshot.revision.into()),
+            encrypted_grant: "grant".into(),
+            grant_generation,
+            ..SignInSession::default()
+        };
+        let account = Account { name, role: role.into(), provider_identity, ..Account::default() };
+        ProviderSession { session, account }
+    }
+
+    fn put_record(state: &mut State, record: &ProviderSession) {
+        apply_command(state, Command::PutProviderSession(record.clone().into())).unwrap();
+    }
+
+    fn find_role(state: &State) -> Option<AccessRole> {
+        state.find_account("sso:mette").map(|account| account.role())
+    }
+
+    #[test]
+    fn a_late_record_restores_no_right_and_no_removed_account() {
+        let mut state = create_state();
+        let records = [(AccessRole::Admin, 0), (AccessRole::Viewer, 1)];
+        let [old, new] = records.map(|(role, generation)| build_record(&state, role, generation));
+        [&old, &new, &old].into_iter().for_each(|record| put_record(&mut state, record));
+        assert_eq!(find_role(&State::decode(&state.encode()).unwrap()), Some(AccessRole::Viewer));
+
+        let target = AccountTarget { name: "sso:mette".into(), base_version: None };
+        apply_command(&mut state, Command::RemoveAccount(target)).unwrap();
+        let mut unrecorded = old.clone();
+        unrecorded.session.id = "started without a majority".into();
+        [&new, &unrecorded].into_iter().for_each(|record| put_record(&mut state, record));
+        assert_eq!(find_role(&state), None);
+    }
+
+    #[test]
+    fn a_rollback_restores_no_right() {
+        let mut old = create_state();
+        let record = build_record(&old, AccessRole::Admin, 0);
+        put_record(&mut old, &record);
+        let mut new = old.clone();
+        put_record(&mut new, &build_record(&old, AccessRole::Viewer, 1));
+        for mut state in adopt_state(&old, &new) {
+            // Every node records a session whose account is missing, with the rights in its token.
+            if state.find_provider_session("session").is_none() {
+                put_record(&mut state, &record);
+            }
+            assert_eq!(find_role(&state), Some(AccessRole::Viewer));
+        }
+    }
+
+    #[test]
+    fn an_admin_from_the_provider_does_not_replace_the_last_local_one() {
+        let mut state = create_state();
+        let record = build_record(&state, AccessRole::Admin, 0);
+        put_record(&mut state, &record);
+        let result = apply_command(&mut state, Command::RevokeToken("admin".into()));
+        assert_eq!(result.err(), Some(RejectionKind::Invalid));
+    }
+}

@@ -68,6 +68,9 @@ fn collect_edited_rights(state: &State, request: &Request) -> BTreeMap<u64, Edit
     let Principals { accounts, tokens } = &state.principals;
     let edited = match request.command.as_ref().filter(|_| request.has_rule(Rule::ListedRights)) {
         Some(Command::PutAccount(account)) => Some(digest_account_name(&account.name)),
+        Some(Command::PutProviderSession(record)) => {
+            Some(digest_account_name(&record.account.name))
+        }
         Some(Command::UpdateAccount(update)) => Some(digest_account_name(&update.target.name)),
         Some(Command::SetRecordingRight(RecordingRight { actor, .. })) => {
             let name = actor.strip_prefix(TOKEN_ACTOR_PREFIX);

@@ -192,8 +192,8 @@ export const createLineList = (lines) => createElement("p", "lines", lines.join(
  * @param {string[]} names
  * @param {Child} prefix
  */
-export function createNameList(names, prefix = "", maxCount = MAX_NAME_COUNT) {
-  const showAll = () => showDialog(formatCount(names.length, "user"), [createLineList(names)], "Close");
+export function createNameList(names, prefix = "", maxCount = MAX_NAME_COUNT, noun = "user") {
+  const showAll = () => showDialog(formatCount(names.length, noun), [createLineList(names)], "Close");
   return createElement(
     "p",
     "names",

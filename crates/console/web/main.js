@@ -26,6 +26,7 @@ import { createClusterPage } from "./pages/cluster.js";
 import { createDevicePage } from "./pages/devices.js";
 import { createHistoryPage } from "./pages/history.js";
 import { createIncidentPage } from "./pages/incidents.js";
+import { createPeoplePage } from "./pages/people.js";
 import { createRosterPage } from "./pages/rosters.js";
 import { Poller } from "./poller.js";
 import { schedulePoller } from "./schedules.js";
@@ -40,6 +41,7 @@ const PAGES = {
   Board: createBoardPage,
   Voice: createVoicePage,
   Rosters: createRosterPage,
+  People: createPeoplePage,
   Devices: createDevicePage,
   Audit: createAuditPage,
   Incidents: createIncidentPage,

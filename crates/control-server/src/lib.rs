@@ -19,6 +19,7 @@ mod http;
 mod monitor;
 mod openid;
 mod password_policy;
+mod people;
 mod previews;
 mod quality_store;
 mod recordings;

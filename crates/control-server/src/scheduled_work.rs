@@ -30,10 +30,19 @@ impl ScheduledWork {
             .collect();
         let needs_admin = match &self {
             Self::Operations(operations) => operations.iter().any(Operation::needs_admin),
-            Self::Roster(..) => false,
+            Self::Roster(roster, _) => roster.new_channel_flags.recorded,
         };
+        let has_roster_options = matches!(&self, Self::Roster(roster, _)
+            if roster.replaces_members || !roster.new_channel_flags.is_empty());
         let (payload, name_ids) = (encode_json(&self), encode_json(&ids));
-        ScheduledChange { due_at_ms, payload, name_ids, needs_admin, ..Default::default() }
+        ScheduledChange {
+            due_at_ms,
+            payload,
+            name_ids,
+            needs_admin,
+            has_roster_options,
+            ..Default::default()
+        }
     }
 
     /// Returns the work of a pending `schedule` with the current names, and one line for each

@@ -85,6 +85,7 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
     let limit = SiteLimit { actor: &schedule.actor, sites: &schedule.sites };
     let (work, mut skipped) = ScheduledWork::load(schedule, state)?;
     let (mut roster_scope, mut prerequisites) = (None, None);
+    let replaced_channels;
     let (assignments, operations, conflict_rule) = match work {
         ScheduledWork::Operations(operations) => {
             prerequisites = find_prerequisites(state, &operations);
@@ -97,8 +98,9 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
                 limit.check_operation(snapshot, operation).map_err(|error| error.message)
             });
             skipped.extend(omitted_rows);
+            replaced_channels = plan.replaced_channels.clone();
             let assignments =
-                Assignments::Roster(plan.listed_users.iter().copied().collect(), scope);
+                Assignments::Roster(plan.listed_users.clone(), &replaced_channels, scope);
             // A move that commits while the run is in flight counts as made just after it.
             (assignments, plan.into_operations()?, ConflictRule::SkipSuperseded)
         }

@@ -8,6 +8,13 @@ use crate::table::Row;
 /// The header is among this many leading non-empty rows.
 pub const MAX_HEADER_ROW_COUNT: usize = 50;
 
+/// The kind of file, which decides the columns that have a meaning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    Roster,
+    StaffList,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Column {
     Name,
@@ -19,18 +26,22 @@ pub enum Column {
     Channel {
         listen_only: bool,
     },
+    Badge,
+    Status,
     Ignored,
 }
 
 impl Column {
     /// Ignores letter case, digits, spaces and punctuation.
-    pub fn from_header(text: &str) -> Self {
+    pub fn from_header(text: &str, layout: Layout) -> Self {
+        let is_roster = layout == Layout::Roster;
         let letters: String =
             text.to_lowercase().chars().filter(|character| character.is_alphabetic()).collect();
         match letters.as_str() {
-            "name" | "user" | "username" | "fullname" | "employeename" | "staffname" | "navn"
-            | "bruger" | "brugernavn" | "medarbejder" | "medarbejdernavn" | "fuldenavn"
-            | "fuldtnavn" => Self::Name,
+            "name" | "fullname" | "employeename" | "staffname" | "navn" | "medarbejder"
+            | "medarbejdernavn" | "fuldenavn" | "fuldtnavn" => Self::Name,
+            // In an HR export, these hold the login.
+            "user" | "username" | "bruger" | "brugernavn" if is_roster => Self::Name,
             "firstname" | "givenname" | "fornavn" | "fornavne" => Self::GivenName,
             "lastname" | "familyname" | "surname" | "efternavn" => Self::FamilyName,
             // "No." and "Nr." usually count the rows.
@@ -40,10 +51,21 @@ impl Column {
             | "lønnummer" | "lønnr" => Self::Number,
             "employee" if text.contains('#') => Self::Number,
             "site" | "terminal" | "sted" => Self::Site,
-            "channel" | "channels" | "kanal" | "kanaler" => Self::Channel { listen_only: false },
-            "listen" | "listenonly" | "lyt" | "lytter" | "kunlyt" => {
+            "channel" | "channels" | "kanal" | "kanaler" if is_roster => {
+                Self::Channel { listen_only: false }
+            }
+            "listen" | "listenonly" | "lyt" | "lytter" | "kunlyt" if is_roster => {
                 Self::Channel { listen_only: true }
             }
+            _ if is_roster => Self::Ignored,
+            "empid" | "empno" | "staffid" | "workerid" | "personnelno" | "payrollnumber" => {
+                Self::Number
+            }
+            "badge" | "badgeid" | "badgeno" | "badgenumber" | "card" | "cardid" | "cardno"
+            | "cardnumber" | "accesscard" | "kort" | "kortnr" | "kortnummer" | "adgangskort"
+            | "idkort" => Self::Badge,
+            "status" | "employeestatus" | "employmentstatus" | "active" | "aktiv"
+            | "ansættelsesstatus" => Self::Status,
             _ => Self::Ignored,
         }
     }
@@ -56,11 +78,12 @@ pub struct Header {
 
 impl Header {
     /// A Name, Number or Site header that is merged across columns denotes only the first of them.
-    fn from_row(row_index: usize, row: &Row) -> Self {
-        let columns = row.cells.iter().filter_map(|cell| match Column::from_header(&cell.text) {
-            kind @ (Column::Channel { .. } | Column::Ignored) => Some((cell.column, kind)),
-            kind => (!cell.is_continuation).then_some((cell.column, kind)),
-        });
+    fn from_row(row_index: usize, row: &Row, layout: Layout) -> Self {
+        let columns =
+            row.cells.iter().filter_map(|cell| match Column::from_header(&cell.text, layout) {
+                kind @ (Column::Channel { .. } | Column::Ignored) => Some((cell.column, kind)),
+                kind => (!cell.is_continuation).then_some((cell.column, kind)),
+            });
         let mut header = Self { row_index, columns: columns.collect() };
         let name_kinds = [Column::Name, Column::GivenName, Column::FamilyName];
         if name_kinds.map(|kind| header.count_columns(kind)) != [0, 1, 1] {
@@ -71,9 +94,9 @@ impl Header {
     }
 
     /// Picks the first row that can identify users and has the most known columns.
-    pub fn find(rows: &[Row]) -> Option<Self> {
+    pub fn find(rows: &[Row], layout: Layout) -> Option<Self> {
         let rows = rows.iter().take(MAX_HEADER_ROW_COUNT).enumerate();
-        rows.map(|(row_index, row)| Self::from_row(row_index, row))
+        rows.map(|(row_index, row)| Self::from_row(row_index, row, layout))
             .filter(Self::identifies_users)
             .min_by_key(|header| Reverse(header.count_known_columns()))
     }
@@ -81,12 +104,14 @@ impl Header {
     fn identifies_users(&self) -> bool {
         self.count_columns(Column::Name) + self.count_columns(Column::FamilyName) > 0
             || (self.count_columns(Column::Number) > 0
-                && self.columns.values().any(|kind| matches!(kind, Column::Channel { .. })))
+                && self.columns.values().any(|kind| {
+                    matches!(kind, Column::Channel { .. } | Column::Badge | Column::Status)
+                }))
     }
 
     /// Returns whether `row` alone would be the header of a roster.
     pub fn is_complete(row: &Row) -> bool {
-        let header = Self::from_row(0, row);
+        let header = Self::from_row(0, row, Layout::Roster);
         let sets_routes = |kind: &Column| match kind {
             Column::Channel { .. } => true,
             Column::Site => header.count_columns(Column::Ignored) == 0,

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use quayvox_routing::{ChannelId, SiteId, Snapshot, UserId, qualify_name};
+use quayvox_routing::{ChannelId, SiteId, Snapshot, User, UserId, qualify_name};
 
 use crate::{Plan, PlanOptions, Roster, UserChange};
 
@@ -17,11 +17,7 @@ impl Plan {
         current: &Snapshot,
     ) -> Vec<UserChange> {
         let is_concurrent = |change: &mut UserChange| {
-            let user = current.find_user(&change.user);
-            user.is_some_and(|user| {
-                user.changed_at > base.revision.version
-                    && get_assignment(base, user.id) != get_assignment(current, user.id)
-            })
+            current.find_user(&change.user).is_some_and(|user| is_reassigned(user, base, current))
         };
         let mut removed: Vec<_> = self.preview.changes.extract_if(.., is_concurrent).collect();
         let users: HashSet<_> = removed.iter().map(|change| change.user.as_str()).collect();
@@ -41,6 +37,37 @@ impl Plan {
         removed.retain(|change| previewed.issue_count > 0 || requested_rows.contains(&change.row));
         removed
     }
+
+    /// Like [`Self::remove_concurrent_changes`], for the people who have no row. Returns those whom
+    /// the preview took out. Someone who has entered the roster's channels since then just stays.
+    pub fn remove_concurrent_departures(
+        &mut self,
+        base: &Snapshot,
+        current: &Snapshot,
+    ) -> Vec<String> {
+        let (mut references, mut conflicts) = (HashSet::new(), Vec::new());
+        self.preview.departures.retain(|departure| {
+            let user = current.find_user(&departure.user);
+            let Some(user) = user.filter(|user| is_reassigned(user, base, current)) else {
+                return true;
+            };
+            references.insert(user.build_reference());
+            let mut channels = base.users.get(&user.id).into_iter().flat_map(|old| &old.channels);
+            if channels.any(|id| self.replaced_channels.contains(id)) {
+                conflicts.push(departure.user.clone());
+            }
+            false
+        });
+        self.operations.retain(|operation| {
+            operation.get_user_name().is_none_or(|user| !references.contains(user))
+        });
+        conflicts
+    }
+}
+
+fn is_reassigned(user: &User, base: &Snapshot, current: &Snapshot) -> bool {
+    user.changed_at > base.revision.version
+        && get_assignment(base, user.id) != get_assignment(current, user.id)
 }
 
 fn collect_rows(changes: &[UserChange]) -> HashSet<usize> {

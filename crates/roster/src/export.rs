@@ -5,8 +5,8 @@ use rust_xlsxwriter::{Format, Workbook, XlsxError};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::parse::needs_header_escape;
 use crate::plan::list_memberships;
+use crate::sheet::needs_header_escape;
 use crate::table::{Cell, Row, needs_formula_escape};
 
 const COLUMN_WIDTH: f64 = 24.0;

@@ -1,21 +1,21 @@
 //! Compares a roster with a snapshot, and derives the operations that make them agree.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use quayvox_routing::operation::{AddChannel, AddUser, UpdateUser};
 use quayvox_routing::{
-    ApplyChangeError, EntityKind, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, NameResolver,
-    Operation, Snapshot, User, UserId, UserKind, fold_name, fold_number, normalize_name,
-    qualify_name,
+    ApplyChangeError, ChannelId, EntityKind, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT,
+    NameResolver, Operation, Snapshot, User, UserId, UserKind, fold_name, fold_number,
+    normalize_name, normalize_spacing, qualify_name,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Identity, resembles_name};
 use crate::parse::Entry;
 use crate::suggestion::NameIndex;
-use crate::{InvalidRoster, Membership, Roster, RosterPreview, RowIssue, UserChange};
+use crate::{ChannelFlags, InvalidRoster, Membership, Roster, RosterPreview, RowIssue, UserChange};
 
-const MAX_LISTED_ISSUE_COUNT: usize = 100;
+pub(crate) const MAX_LISTED_ISSUE_COUNT: usize = 100;
 /// Enough for 1,000 new users beside 10,000. Further new users get no `similar_user`.
 const MAX_COMPARISON_COUNT: usize = 10_000_000;
 
@@ -30,7 +30,9 @@ pub struct PlanOptions {
 pub struct Plan {
     pub preview: RosterPreview,
     /// The existing users that have a valid row, including one that changes nothing.
-    pub listed_users: Vec<UserId>,
+    pub listed_users: HashSet<UserId>,
+    /// With [`Roster::replaces_members`], the channels whose members the roster states.
+    pub replaced_channels: HashSet<ChannelId>,
     pub(crate) operations: Vec<Operation>,
     /// The first issue of each row.
     invalid_rows: BTreeMap<usize, String>,
@@ -54,8 +56,11 @@ impl Roster {
         options: PlanOptions,
         authorize_operation: impl Fn(&Operation) -> Result<(), String>,
     ) -> Plan {
-        let plan = self.plan_rows(snapshot, options, &authorize_operation);
+        let mut plan = self.plan_rows(snapshot, options, &authorize_operation);
         if assign_names(&mut snapshot.clone(), &plan.operations).is_ok() {
+            if self.replaces_members && plan.preview.issue_count == 0 {
+                plan.add_departures(self, snapshot, authorize_operation);
+            }
             return plan;
         }
         drop(plan);
@@ -109,7 +114,7 @@ impl Roster {
                 ..RosterPreview::default()
             },
         };
-        let mut listed_users = Vec::new();
+        let mut listed_users = HashSet::new();
         for (entry, identity) in &identities {
             let Some(change) = planner.resolve_entry(entry, identity) else { continue };
             let operations = derive_operations(&change, identity, snapshot);
@@ -118,7 +123,7 @@ impl Roster {
                 continue;
             }
             if let Identity::Existing(user) = identity {
-                listed_users.push(user.id);
+                listed_users.insert(user.id);
             }
             let is_listed = !operations.is_empty() || change.mismatched_name.is_some();
             planner.preview.changes.extend(is_listed.then_some(change));
@@ -134,8 +139,29 @@ impl Roster {
                 break;
             }
         }
-        let Planner { preview, operations, invalid_rows, .. } = planner;
-        Plan { preview, listed_users, operations, invalid_rows }
+        let Planner { preview, mut operations, invalid_rows, .. } = planner;
+        self.set_channel_flags(&mut operations);
+        Plan { preview, listed_users, replaced_channels: HashSet::new(), operations, invalid_rows }
+    }
+
+    /// A channel that only Listen columns name, such as a terminal's all-call, gets no flag.
+    fn set_channel_flags(&self, operations: &mut [Operation]) {
+        if self.new_channel_flags.is_empty() {
+            return;
+        }
+        let memberships = self.entries.iter().flat_map(|entry| &entry.memberships);
+        let memberships = memberships.filter(|membership| !membership.listen_only);
+        let names = HashSet::<_>::from_iter(
+            memberships.map(|membership| fold_name(&normalize_spacing(&membership.channel))),
+        );
+        for operation in operations {
+            if let Operation::AddChannel(addition) = operation
+                && names.contains(&fold_name(&addition.name))
+            {
+                let ChannelFlags { safety_critical, recorded } = self.new_channel_flags;
+                (addition.safety_critical, addition.recorded) = (safety_critical, recorded);
+            }
+        }
     }
 
     /// Like [`Self::plan_change`], but omits the rows with an issue, and returns one line for each.
@@ -149,14 +175,17 @@ impl Roster {
         if plan.invalid_rows.is_empty() {
             return (plan, Vec::new());
         }
-        let omitted =
-            self.entries.extract_if(.., |entry| plan.invalid_rows.contains_key(&entry.row));
+        let omitted = Vec::from_iter(
+            self.entries.extract_if(.., |entry| plan.invalid_rows.contains_key(&entry.row)),
+        );
         let lines = omitted
+            .iter()
             .map(|entry| {
                 let (row, name) = (entry.row, entry.describe_user());
                 format!("row {row} ({name}): {}", plan.invalid_rows[&row])
             })
             .collect();
+        self.omitted_entries.extend(omitted);
         (self.plan_change(snapshot, options, authorize_operation), lines)
     }
 }

@@ -20,6 +20,12 @@ pub struct RosterPreview {
     #[serde(default)]
     pub hidden_row_count: usize,
     pub changes: Vec<UserChange>,
+    /// With `replace`: the people who have no row, and leave the roster's channels.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub departures: Vec<Departure>,
+    /// With `replace`: the people who have no row, but stay because the caller may not change them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept_users: Vec<String>,
     /// The held-back moves of earlier schedules that the roster cancels if it applies now.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cancelled_moves: Vec<String>,
@@ -60,6 +66,15 @@ pub struct UserChange {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Departure {
+    pub user: String,
+    pub before: Vec<Membership>,
+    pub after: Vec<Membership>,
+    /// The user leaves a safety-critical channel that is in use.
+    pub needs_confirmation: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RowIssue {
     pub row: usize,
     pub message: String,
@@ -69,8 +84,8 @@ pub struct RowIssue {
 
 #[derive(Debug, thiserror::Error)]
 pub struct InvalidRoster {
-    issue_count: usize,
-    issues: Vec<RowIssue>,
+    pub(crate) issue_count: usize,
+    pub(crate) issues: Vec<RowIssue>,
 }
 
 impl UserChange {
@@ -108,7 +123,7 @@ impl fmt::Display for Membership {
 
 impl fmt::Display for InvalidRoster {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "nothing was applied; correct these rows of the roster:")?;
+        write!(formatter, "nothing was applied; correct these rows of the file:")?;
         for RowIssue { row, message, suggestion } in &self.issues {
             write!(formatter, "\nrow {row}: {message}")?;
             if let Some(suggestion) = suggestion {

@@ -38,6 +38,10 @@ pub enum CellDefect {
     ConditionalStrikethrough,
     #[error("is merged across columns of different kinds; unmerge it, or remove the row")]
     MergedAcrossKinds,
+    #[error(
+        "is a number that a spreadsheet has rounded; format the column as text, and export it again"
+    )]
+    Exponent,
 }
 
 #[derive(Clone, PartialEq)]
@@ -71,6 +75,8 @@ pub struct Table {
     pub hidden_cells: Vec<(usize, String)>,
     /// The first row with a quotation mark that encloses further rows.
     pub unclosed_quote_row: Option<usize>,
+    /// The number and the field count of a last row that has no line break.
+    pub unterminated_row: Option<(usize, usize)>,
 }
 
 impl Table {
@@ -174,7 +180,7 @@ pub fn read_csv(
         .flexible(true)
         .from_reader(text.as_bytes());
     let (mut table, mut number, mut unclosed_quote_row) = (TableBuilder::default(), 0, None);
-    let mut record = csv::StringRecord::new();
+    let (mut record, mut field_count) = (csv::StringRecord::new(), 0);
     while table.rows.len() < max_row_count && reader.read_record(&mut record)? {
         // The reader skips empty lines, and reports the position before them.
         let start = record.position().map_or(0, |position| position.byte() as usize);
@@ -183,12 +189,15 @@ pub fn read_csv(
         if encloses_rows(&record, source, delimiter) {
             unclosed_quote_row.get_or_insert(number);
         }
+        field_count = record.len();
         for (column, cell) in record.iter().enumerate() {
             let defect = is_formula_error(cell.trim()).then_some(CellDefect::FormulaError);
             table.add_cell(number, Cell::new(column, unescape_field(cell), defect))?;
         }
     }
-    Ok(Table { rows: table.rows, unclosed_quote_row, ..Table::default() })
+    // `decode_text` has appended one line break.
+    let unterminated_row = (!text.ends_with("\n\n")).then_some((number, field_count));
+    Ok(Table { rows: table.rows, unclosed_quote_row, unterminated_row, ..Table::default() })
 }
 
 /// Removes the escapes that keep a spreadsheet from rewriting text: `'07` and `="07"`.

@@ -1,6 +1,7 @@
 """Who hears whom according to docs/headset.md, and a seeded sequence of operations on that."""
 
 import copy
+import itertools
 from dataclasses import dataclass, field, replace
 
 CALL = "private call"
@@ -15,7 +16,7 @@ DEVICES = ["A1", "A2"]
 
 
 def get_initial_name(name):
-    """A rename appends `-NUMBER` to the initial name, which identifies the user or channel."""
+    """A rename appends `-SUFFIX` to the initial name, which identifies the user or channel."""
     return name.split("-")[0]
 
 
@@ -24,9 +25,11 @@ class Routes:
     """The part of the state that a restore replaces."""
 
     names: dict = field(default_factory=lambda: {name: name for name in USERS + CHANNELS})
+    # None for a user with no channel.
     channels: dict = field(default_factory=lambda: dict(zip(USERS, CHANNELS * 3, strict=False)))
     muted_users: set = field(default_factory=set)
     patched_channels: set = field(default_factory=set)
+    numbers: dict = field(default_factory=lambda: {user: n for n, user in enumerate(USERS, 1)})
 
 
 @dataclass
@@ -49,7 +52,7 @@ class Model:
 
     def list_linked_channels(self, user):
         channel, patched_channels = self.routes.channels[user], self.routes.patched_channels
-        return patched_channels if channel in patched_channels else {channel}
+        return patched_channels if channel in patched_channels else {channel} - {None}
 
     def has_alert(self, user):
         sender, channels = self.emergency_sender, self.routes.channels
@@ -58,7 +61,8 @@ class Model:
     def get_talk_target(self, user):
         if user in self.emergency_talkers:
             return EMERGENCY + self.routes.names[self.emergency_sender]
-        return CALL if user in self.call_talkers else self.routes.names[self.routes.channels[user]]
+        channel = self.routes.names.get(self.routes.channels[user])
+        return CALL if user in self.call_talkers else channel
 
     def list_speech(self):
         """Returns each (listening headset, talker's name, kind) while all talk buttons are down."""
@@ -94,7 +98,7 @@ class Model:
         """Returns the expected channels, mute state and device of each user in `ctl user list`."""
         return {
             self.routes.names[user]: (
-                [self.routes.names[self.routes.channels[user]]],
+                [self.routes.names[name] for name in [self.routes.channels[user]] if name],
                 user in self.routes.muted_users,
                 self.find_headset(user) if user in POOLED_USERS else None,
             )
@@ -120,6 +124,8 @@ class Operation:
     # The headset that takes the command, or None for `ctl`.
     headset: str | None
     arguments: list
+    # The text of each file that `arguments` name.
+    files: dict = field(default_factory=dict)
 
 
 class Workload:
@@ -127,6 +133,7 @@ class Workload:
 
     def __init__(self, random):
         self.random, self.model, self.backup, self.rename_count = random, Model(), Routes(), 0
+        self.new_numbers = itertools.count(len(USERS) + 1)
 
     def generate_round(self):
         """Yields each kind of operation. Calls and patches stay up during the later ones."""
@@ -134,6 +141,7 @@ class Workload:
         generators += [self.generate_sign_out, self.generate_call, self.generate_patch]
         generators += [self.generate_move, self.generate_mute, self.generate_emergency]
         generators += [self.generate_backup, self.generate_restore]
+        generators += [self.generate_shift_change, self.generate_leaver]
         self.random.shuffle(generators)
         for generate in [self.generate_sign_in, *generators]:
             yield from generate()
@@ -222,9 +230,54 @@ class Workload:
         if self.model.routes == self.backup:
             yield from self.generate_patch()
             yield from self.generate_move()
+        numbers = self.model.routes.numbers
+        hired_users = [user for user in USERS if numbers[user] != self.backup.numbers[user]]
+        for user in hired_users:
+            self.remove_holder(self.model.find_headset(user))
         self.model.routes = copy.deepcopy(self.backup)
         self.end_call()
         yield Operation(None, ["restore", "port.backup"])
+        if hired_users:
+            # Their predecessors have returned with no badge.
+            yield self.build_sync()
+
+    def build_roster(self, users, *options):
+        routes = self.model.routes
+        rows = [f"{routes.numbers[user]};{routes.names[routes.channels[user]]}" for user in users]
+        text = "\n".join(["Number;Channel", *rows, ""])
+        return Operation(None, ["roster", "apply", "roster.csv", *options], {"roster.csv": text})
+
+    def build_sync(self):
+        names, numbers = self.model.routes.names, self.model.routes.numbers
+        rows = [f"{numbers[user]};{names[user]};{user * (user in POOLED_USERS)}" for user in USERS]
+        text = "\n".join(["Employee ID;Name;Badge", *rows, ""])
+        return Operation(None, ["user", "sync", "staff.csv"], {"staff.csv": text})
+
+    def generate_shift_change(self):
+        """One user replaces the crew of another channel, which then gets a roster of its own."""
+        channels = self.model.routes.channels
+        user = self.random.choice(sorted(self.model.holders.values()))
+        target = self.random.choice(sorted(set(CHANNELS) - {channels[user]}))
+        previous_shift = [other for other in USERS if channels[other] == target]
+        channels.update({**dict.fromkeys(previous_shift), user: target})
+        yield self.build_roster([user], "--replace")
+        if previous_shift:
+            channels.update({other: self.random.choice(CHANNELS) for other in previous_shift})
+            yield self.build_roster(previous_shift)
+
+    def generate_leaver(self):
+        """One sync renames someone, and replaces a pooled user by a new hire with the same name and
+        badge. The leaver holds a device, if anyone does."""
+        model, routes = self.model, self.model.routes
+        holders = [user for user in POOLED_USERS if model.find_headset(user)]
+        user, renamed = self.random.choice(holders or POOLED_USERS), self.random.choice(USERS)
+        self.remove_holder(model.find_headset(user))
+        routes.muted_users.discard(user)
+        routes.numbers[user], routes.channels[user] = next(self.new_numbers), None
+        routes.names[renamed] = f"{renamed}-hr{routes.numbers[user]}"
+        yield self.build_sync()
+        routes.channels[user] = self.random.choice(CHANNELS)
+        yield self.build_roster([user])
 
     def generate_emergency(self):
         model = self.model

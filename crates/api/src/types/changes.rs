@@ -67,8 +67,27 @@ pub struct RosterAcknowledgement {
     /// The held-back moves that the roster has cancelled. Omitted in the answer to a retry.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cancelled_moves: Vec<String>,
+    /// With `replace`: the people who have no row, but stay because the caller may not change them.
+    /// Omitted in the answer to a retry.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept_users: Vec<String>,
     /// How many of the applied rows are hidden or filtered out in the file.
     #[serde(default)]
+    pub hidden_row_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SyncAcknowledgement {
+    #[serde(flatten)]
+    pub acknowledgement: Acknowledgement,
+    /// The file altered nothing, so `version` is that of an earlier change.
+    pub is_empty: bool,
+    /// Such as `2 new, 1 renamed`. Null in the answer to a retry.
+    pub summary: Option<String>,
+    /// The leavers who stay until a dispatcher confirms their removal, or a later sync finds their
+    /// safety-critical channel idle.
+    pub held_back_users: Vec<String>,
+    /// How many of the applied rows are hidden or filtered out in the file.
     pub hidden_row_count: usize,
 }
 

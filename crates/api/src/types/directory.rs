@@ -27,6 +27,20 @@ pub struct ListQuery {
     pub stale: bool,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct UserListQuery {
+    /// Text in the name or the employee number, in any letter case.
+    pub search: Option<String>,
+    pub site: Option<String>,
+    /// Only users who are online.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub online: bool,
+    /// Reads this node's state, which may be old, without asking a majority.
+    pub stale: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct UserDetails {
     pub id: UserId,

@@ -1,6 +1,6 @@
 // Roster preview, application and export, and scheduled changes.
 
-import { ApiError, appendQuery, canChange, postJson, REQUEST_TIMEOUT_MS, sendRequest } from "../api.js";
+import { ApiError, canChange, postJson } from "../api.js";
 import { confirmChange, trackChange } from "../changes.js";
 import {
   createBadge,
@@ -10,31 +10,20 @@ import {
   createField,
   createPanel,
   createRow,
-  createTable,
   formatCount,
   formatError,
   formatTime,
   TIME_ZONE,
 } from "../dom.js";
 import { downloadFile } from "../downloads.js";
-import { Cancellation, createForm, requireConfirmation, showDialog } from "../forms.js";
+import { createNameList, requireConfirmation, showDialog } from "../forms.js";
 import { createSchedulePanel, schedulePoller } from "../schedules.js";
+import { createPagedTable, createUploadForm, describeOmissions } from "../uploads.js";
 
 /** @typedef {{channel: string, listen_only: boolean}} Assignment */
-/**
- * @typedef {object} Preview
- * @property {number} version
- * @property {number} row_count
- * @property {string[]} new_channels
- * @property {string[]} ignored_columns
- * @property {string[]} hidden_columns
- * @property {number} hidden_row_count
- * @property {{row: number, user: string, is_new: boolean, number?: string, mismatched_name?: string, similar_user?: string, site: string | null, before: Assignment[], after: Assignment[], needs_confirmation: boolean}[]} changes
- * @property {number} issue_count
- * @property {{row: number, message: string, suggestion: string | null}[]} issues
- */
-
-const ROW_PAGE_SIZE = 200;
+/** @typedef {{user: string, before: Assignment[], after: Assignment[], needs_confirmation: boolean}} Departure */
+/** @typedef {Departure & {row?: number, is_new?: boolean, number?: string, mismatched_name?: string, similar_user?: string, site?: string | null}} Change */
+/** @typedef {import("../uploads.js").FilePreview & {new_channels: string[], changes: Change[], departures?: Departure[], kept_users?: string[]}} Preview */
 
 /** @param {AbortSignal} signal */
 export function createRosterPage(signal) {
@@ -52,87 +41,61 @@ export function createRosterPage(signal) {
 }
 
 function createImportPanel() {
-  const result = createElement("div", "stack");
-  const fields = [
-    createField("CSV or XLSX file", "file", { type: "file", required: true, accept: ".csv,.tsv,.txt,.xlsx" }),
-    createField("Worksheet", "sheet", { placeholder: "If there are several", size: 15 }),
-    createCheckbox("Create unknown users", "users"),
-    createCheckbox("Create unknown channels", "channels"),
-  ];
-  let controller = new AbortController();
-  /** Also discards a preview that is in progress. */
-  function discardPreview() {
-    controller.abort();
-    controller = new AbortController();
-    result.replaceChildren();
-  }
-  const form = createForm(fields, "Preview", async ({ sheet, users, channels }, data) => {
-    discardPreview();
-    const { signal } = controller;
-    const file = /** @type {File} */ (data.get("file"));
-    // Read once, so that the previewed bytes are the ones applied.
-    const body = await file.arrayBuffer().catch(() => {
-      throw new Error(`${file.name} has changed since you chose it. Choose it again.`);
-    });
-    /** @type {(action: string, query?: import("../api.js").Query, options?: RequestInit) => Promise<any>} */
-    const sendRoster = async (action, query, options) => {
-      const path = appendQuery(`/v1/rosters/${action}`, {
-        sheet,
-        create_users: !!users,
-        create_channels: !!channels,
-        ...query,
-      });
-      return (await sendRequest(path, { method: "POST", body, ...options })).json();
-    };
-    /** @type {Preview} */
-    const preview = await sendRoster(
-      "preview",
-      {},
-      { signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) },
-    ).finally(() => {
-      if (signal.aborted) throw new Cancellation();
-    });
-    /** @param {boolean} skipsConflicts */
-    function applyRoster(skipsConflicts) {
-      result.replaceChildren();
-      const skipButton = createButton("Apply other rows", () => {
-        skipButton.remove();
-        applyRoster(true);
-      });
-      const query = { base_version: preview.version, skip_conflicts: skipsConflicts };
-      trackChange(
-        { summary: `Apply roster ${file.name}`, names: preview.changes.map((change) => change.user) },
-        (options) => sendRoster("apply", { ...options, ...query }),
-        skipButton,
-      );
-    }
-    const applyButton = createButton("Apply now", () => applyRoster(false), "primary");
-    const scheduleButton = createButton("Schedule", () =>
-      showScheduleDialog(file.name, preview, (query) =>
-        sendRoster("schedule", {
-          ...query,
-          base_version: preview.version,
-          time_zone: TIME_ZONE,
-          file_name: file.name,
-        }),
-      ).then((isScheduled) => isScheduled && result.replaceChildren()),
-    );
-    applyButton.disabled = preview.changes.length === 0;
-    result.replaceChildren(
-      ...(preview.issue_count
-        ? describeIssues(preview)
-        : describeChanges(preview, createRow(applyButton, scheduleButton))),
-    );
+  const form = createUploadForm({
+    previewPath: "/v1/rosters/preview",
+    fields: [
+      createCheckbox("End the previous shift", "replace"),
+      createCheckbox("Create unknown users", "users"),
+      createCheckbox("Create unknown channels", "channels"),
+      createCheckbox("New talk channels are safety-critical", "critical"),
+    ],
+    buildQuery: ({ replace, users, channels, critical }) => ({
+      create_users: !!users,
+      create_channels: !!channels,
+      ...(replace && { replace: true }),
+      ...(critical && { safety_critical: true }),
+    }),
+    describePreview: (preview, upload) => describeChanges(preview, createActions(preview, upload)),
   });
-  form.oninput = discardPreview;
-  // Otherwise a browser keeps its old copy when the same path is chosen again.
-  fields[0].onclick = ({ target }) => {
-    if (target instanceof HTMLInputElement) target.value = "";
-    discardPreview();
-  };
   const help =
-    "One row per user, with the columns Name and Channel, and optionally Site and Listen. Users who are not in the file keep their channels.";
-  return createPanel("Import", createElement("p", "secondary", help), form, result);
+    "One row per user, with the columns Name and Channel, and optionally Site and Listen. Users who are not in the file keep their channels, unless you end the previous shift: they then leave the channels that the file names, except priority and evacuation channels.";
+  return createPanel("Import", createElement("p", "secondary", help), ...form);
+}
+
+/**
+ * @param {Preview} preview
+ * @param {import("../uploads.js").Upload} upload
+ */
+function createActions(preview, { fileName, sendFile, closePreview }) {
+  const { version, changes, departures = [] } = preview;
+  const names = [...changes, ...departures].map(({ user }) => user);
+  /** @param {boolean} skipsConflicts */
+  function applyRoster(skipsConflicts) {
+    closePreview();
+    const skipButton = createButton("Apply other rows", () => {
+      skipButton.remove();
+      applyRoster(true);
+    });
+    const query = { base_version: version, skip_conflicts: skipsConflicts };
+    trackChange(
+      { summary: `Apply roster ${fileName}`, names },
+      (options) => sendFile("/v1/rosters/apply", { ...options, ...query }),
+      skipButton,
+    );
+  }
+  const applyButton = createButton("Apply now", () => applyRoster(false), "primary");
+  const scheduleButton = createButton("Schedule", () =>
+    showScheduleDialog(fileName, preview, (query) =>
+      sendFile("/v1/rosters/schedule", {
+        ...query,
+        base_version: version,
+        time_zone: TIME_ZONE,
+        file_name: fileName,
+      }),
+    ).then((isScheduled) => isScheduled && closePreview()),
+  );
+  applyButton.disabled = names.length === 0;
+  return createRow(applyButton, scheduleButton);
 }
 
 /**
@@ -201,22 +164,6 @@ function showScheduleDialog(fileName, { row_count, changes }, sendSchedule) {
   });
 }
 
-/** @param {Preview} preview */
-function describeIssues({ issue_count, issues }) {
-  return [
-    createElement(
-      "p",
-      "banner danger",
-      `${formatCount(issue_count, "error")}${issues.length < issue_count ? `; the first ${issues.length} are listed` : ""}. Nothing was applied; correct the file, choose it again, and preview it.`,
-    ),
-    createTable(
-      ["Row", "Error", "Suggestion"],
-      issues.map(({ row, message, suggestion }) => [String(row), message, suggestion]),
-      "",
-    ),
-  ];
-}
-
 /** @type {(assignments: Assignment[]) => string} */
 const formatAssignments = (assignments) =>
   assignments.map(({ channel, listen_only }) => channel + (listen_only ? " (listens)" : "")).join(", ") ||
@@ -226,54 +173,30 @@ const formatAssignments = (assignments) =>
  * @param {Preview} preview
  * @param {HTMLElement} buttons
  */
-function describeChanges(
-  { row_count, changes, new_channels, ignored_columns, hidden_columns, hidden_row_count },
-  buttons,
-) {
-  const sorted = changes.toSorted(
+function describeChanges(preview, buttons) {
+  const { row_count, changes, new_channels, departures = [], kept_users } = preview;
+  const sorted = /** @type {Change[]} */ ([...changes, ...departures]).toSorted(
     (left, right) =>
       Number(!!right.mismatched_name) - Number(!!left.mismatched_name) ||
       Number(!!right.similar_user) - Number(!!left.similar_user) ||
       Number(right.needs_confirmation) - Number(left.needs_confirmation),
   );
-  const table = createElement("div", "stack");
-  /** @param {number} count */
-  function renderRows(count) {
-    const rows = sorted
-      .slice(0, count)
-      .map(
-        ({
-          row,
-          user,
-          is_new,
-          number,
-          mismatched_name,
-          similar_user,
-          site,
-          before,
-          after,
-          needs_confirmation,
-        }) => [
-          String(row),
-          user,
-          formatAssignments(before),
-          formatAssignments(after),
-          createRow(
-            mismatched_name && createBadge(`The row names ${mismatched_name}`, "danger"),
-            is_new && createBadge("New user", "accent"),
-            similar_user && createBadge(`Resembles ${similar_user}`, "warning"),
-            number && createBadge(`Number ${number}`),
-            site && createBadge(site),
-            needs_confirmation && createBadge("Safety-critical channel in use", "warning"),
-          ),
-        ],
-      );
-    table.replaceChildren(
-      createTable(["Row", "User", "Before", "After", ""], rows, "The roster matches the current routes."),
-      createRow(count < sorted.length && createButton("Show more", () => renderRows(count + ROW_PAGE_SIZE))),
-    );
-  }
-  renderRows(ROW_PAGE_SIZE);
+  /** @param {Change} change */
+  const createCells = (change) => [
+    String(change.row ?? "None"),
+    change.user,
+    formatAssignments(change.before),
+    formatAssignments(change.after),
+    createRow(
+      change.mismatched_name && createBadge(`The row names ${change.mismatched_name}`, "danger"),
+      change.is_new && createBadge("New user", "accent"),
+      change.similar_user && createBadge(`Resembles ${change.similar_user}`, "warning"),
+      change.number && createBadge(`Number ${change.number}`),
+      change.site && createBadge(change.site),
+      !change.row && createBadge("Previous shift"),
+      change.needs_confirmation && createBadge("Safety-critical channel in use", "warning"),
+    ),
+  ];
   // A row with another name is listed even if it changes nothing.
   const changeCount = changes.filter(
     ({ is_new, number, site, before, after }) =>
@@ -287,24 +210,28 @@ function describeChanges(
   ).length;
   return [
     createElement("h3", {}, `${formatCount(changeCount, "change")} in ${formatCount(row_count, "row")}`),
-    createElement("p", {}, new_channels.length > 0 && `New channels: ${new_channels.join(", ")}`),
     createElement(
       "p",
-      "secondary",
-      ignored_columns.length > 0 && `Ignored columns: ${ignored_columns.join(", ")}`,
+      {},
+      departures.length > 0 && `The shift ends for ${formatCount(departures.length, "user")} with no row.`,
     ),
     createElement(
-      "p",
-      "banner warning",
-      hidden_columns.length > 0 && `Hidden columns are ignored: ${hidden_columns.join(", ")}`,
+      "div",
+      {},
+      kept_users && createNameList(kept_users, "These stay, because they are outside your sites: "),
     ),
     createElement(
-      "p",
-      "banner warning",
-      hidden_row_count > 0 &&
-        `This includes ${formatCount(hidden_row_count, "row")} that the file hides or filters out.`,
+      "div",
+      {},
+      new_channels.length > 0 && createNameList(new_channels, "New channels: ", undefined, "channel"),
     ),
+    ...describeOmissions(preview),
     buttons,
-    table,
+    createPagedTable(
+      ["Row", "User", "Before", "After", ""],
+      sorted,
+      createCells,
+      "The roster matches the current routes.",
+    ),
   ];
 }

@@ -1,6 +1,6 @@
 //! Why one user hears another at a version.
 
-use quayvox_routing::{Denial, Route, Snapshot, User, UserKind, Verdict};
+use quayvox_routing::{Route, Snapshot, User, UserKind, Verdict};
 
 pub struct RouteExplanation {
     /// The names of the channels whose gate passes the talker to the listener.
@@ -29,29 +29,21 @@ pub fn explain_route(snapshot: &Snapshot, talker: &User, listener: &User) -> Rou
     for channel in &shared_channels {
         let lineage = snapshot.revision.lineage;
         let route = Route { lineage, talker: talker.id, channel: channel.id, grant: version };
-        match snapshot.check_gate(&route, listener.id) {
-            Verdict::Pass => {
-                channels.push(channel.name.to_string());
-                if channel.id.is_alert() {
-                    reasons.push(format!(
+        if snapshot.check_gate(&route, listener.id) == Verdict::Pass {
+            channels.push(channel.name.to_string());
+            if channel.id.is_alert() {
+                reasons.push(format!(
                         "{talker_name} talks in the {} only just after raising it, or after answering it.",
                         channel.name
                     ));
-                }
-                let mut reached =
-                    channel.iter_reached_channels(&route).map(|id| &snapshot.channels[&id]);
-                let own = reached.find(|other| other.listeners.contains(&listener.id));
-                if let Some(own) = own.filter(|own| own.id != channel.id) {
-                    let (name, own) = (&channel.name, &own.name);
-                    reasons.push(format!(
-                        "{name} is patched with {own}, which {listener_name} is in."
-                    ));
-                }
             }
-            Verdict::Deny(Denial::NoSpeakRight) => {
-                reasons.push(format!("{talker_name} may only listen in {}.", channel.name));
+            let mut reached =
+                channel.iter_reached_channels(&route).map(|id| &snapshot.channels[&id]);
+            let own = reached.find(|other| other.listeners.contains(&listener.id));
+            if let Some(own) = own.filter(|own| own.id != channel.id) {
+                let (name, own) = (&channel.name, &own.name);
+                reasons.push(format!("{name} is patched with {own}, which {listener_name} is in."));
             }
-            _ => {}
         }
     }
     if talker.id == listener.id {
@@ -60,8 +52,18 @@ pub fn explain_route(snapshot: &Snapshot, talker: &User, listener: &User) -> Rou
         let [talker, listener] = [talker, listener].map(|user| describe_channels(snapshot, user));
         reasons.push(format!("They share no channel: {talker}; {listener}."));
     } else if shared_channels.iter().all(|channel| channel.get_speak_right(talker.id).is_none()) {
+        let shared = shared_channels.iter().map(|channel| &*channel.name);
+        let shared = Vec::from_iter(shared).join(", ");
+        let own = snapshot.iter_user_channels(talker);
+        let own = own.filter(|channel| channel.speakers.contains_key(&talker.id));
+        let own = Vec::from_iter(own.map(|channel| &*channel.name)).join(", ");
+        // Everyone listens in an evacuation channel, so that is the cause only if there is no other.
+        reasons.push(match own.is_empty() {
+            true => format!("{talker_name} may only listen in {shared}."),
+            false => format!("{talker_name} talks in {own}, which {listener_name} does not hear."),
+        });
         let [talker, listener] = [talker, listener].map(|user| describe_channels(snapshot, user));
-        reasons.push(format!("They share no other channel: {talker}; {listener}."));
+        reasons.push(format!("They share no other channel than {shared}: {talker}; {listener}."));
     }
     if ringing_call.is_some() {
         reasons.push(format!(

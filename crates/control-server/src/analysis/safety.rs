@@ -141,7 +141,7 @@ fn collect_losses(
     let unreachable_sites = state.evidence.collect_unreachable_sites(&state.snapshot.topology);
     let mut losses =
         collect_route_losses(&state.snapshot, [before, after], &affected, |user, channel, lost| {
-            iter_possible_headsets(state, &unreachable_sites, user, channel)
+            iter_possible_headsets(state, &unreachable_sites, user, channel.site)
                 .any(|headset| headset == lost)
         });
     let mut channels: BTreeSet<_> = losses.iter().map(|(id, _)| *id).collect();
@@ -150,17 +150,22 @@ fn collect_losses(
     losses
 }
 
-/// Returns the headsets of `user`, a member of `channel`, that may be online. At a site whose relays
-/// do not report, as after a restart of this node, that is any of them.
+/// `unreachable_sites` is from `Evidence::collect_unreachable_sites`.
+pub fn may_be_online(state: &NodeState, unreachable_sites: &BTreeSet<SiteId>, user: &User) -> bool {
+    iter_possible_headsets(state, unreachable_sites, user, None).next().is_some()
+}
+
+/// Returns the headsets of `user`, a member of a channel of `channel_site`, that may be online. At a
+/// site whose relays do not report, as after a restart of this node, that is any of them.
 fn iter_possible_headsets(
     state: &NodeState,
     unreachable_sites: &BTreeSet<SiteId>,
     user: &User,
-    channel: &Channel,
+    channel_site: Option<SiteId>,
 ) -> impl Iterator<Item = (UserId, HeadsetId)> {
-    let home_site = user.site.or(channel.site);
+    let home_site = user.site.or(channel_site);
     let is_unreported = unreachable_sites.iter().any(|&site| {
-        home_site.is_none_or(|home_site| home_site == site) || channel.site == Some(site)
+        home_site.is_none_or(|home_site| home_site == site) || channel_site == Some(site)
     });
     let unreported = state.snapshot.iter_headsets(user).filter(move |_| is_unreported);
     let reported = [user.id].into_iter().chain(user.device).flat_map(|owner| {
@@ -175,7 +180,7 @@ fn is_in_use(state: &NodeState, unreachable_sites: &BTreeSet<SiteId>, channel: &
     let is_crew = |user: &UserId| !state.snapshot.users[user].is_monitoring(channel);
     let iter_members = || channel.listeners.iter().copied().filter(is_crew);
     let is_online = |user: &UserId| {
-        iter_possible_headsets(state, unreachable_sites, &state.snapshot.users[user], channel)
+        iter_possible_headsets(state, unreachable_sites, &state.snapshot.users[user], channel.site)
             .next()
             .is_some()
     };

@@ -17,6 +17,7 @@ use crate::analysis::effect::{build_effect, create_tracker};
 use crate::analysis::name_translator::affects_names;
 use crate::analysis::safety::SafetyRisks;
 use crate::analysis::undo::{find_undo_conflict, translate_inverse};
+use crate::people::hash_badges;
 
 const MAX_WAIT_MS: u64 = 30_000;
 /// A larger change is prepared without blocking other requests.
@@ -88,13 +89,9 @@ pub async fn build_change_command(
             }
         }
         let change = change.encode();
-        let hashes = (!badges.is_empty()).then(|| {
-            let key =
-                caller.server.authorities.get_local().secret.derive_bytes::<32>("badges", &[]);
-            state.badges.hash_assignments(&key, badges.iter().map(|entry| &*entry.badge))
-        });
+        let badges = Vec::from_iter(badges.iter().map(|entry| &entry.badge));
         HttpResult::Ok(ChangeCommand {
-            badges: hashes.transpose().map_err(HttpError::invalid)?.map(Box::new),
+            badges: hash_badges(caller, &state, &badges)?,
             unresolved_change: (unresolved_change != change).then(|| unresolved_change.into()),
             change: change.into(),
             expected_version: expected_version.map(|version| version.0),

@@ -21,13 +21,15 @@ pub fn build_router() -> ApiRouter {
 }
 
 /// List users
-#[utoipa::path(get, path = "/v1/users", params(ListQuery),
+#[utoipa::path(get, path = "/v1/users", params(UserListQuery),
     responses((status = OK, body = Vec<UserDetails>)))]
-async fn list_users(caller: Caller, Query(query): Query<ListQuery>) -> HttpResult<Response> {
-    let state = caller.read_state_allowing_stale(query.stale).await?;
-    let is_match = build_filter(&state.snapshot, &query)?;
+async fn list_users(caller: Caller, Query(query): Query<UserListQuery>) -> HttpResult<Response> {
+    let UserListQuery { search, site, online, stale } = query;
+    let state = caller.read_state_allowing_stale(stale).await?;
+    let is_match = build_filter(&state.snapshot, &ListQuery { search, site, stale })?;
     let users = state.snapshot.iter_routed_users().filter(|user| {
-        user.number.iter().chain([&user.name]).any(|text| is_match(text, user.site))
+        (!online || state.soft.is_online(user.id))
+            && user.number.iter().chain([&user.name]).any(|text| is_match(text, user.site))
     });
     Ok(block_in_place(|| {
         Json(users.map(|user| describe_user(&state, user)).collect::<Vec<_>>()).into_response()

@@ -21,6 +21,8 @@ mod rotation;
 mod route_archive;
 mod schedules;
 mod sessions;
+mod uploads;
+mod user_sync;
 mod voice;
 
 use std::sync::Arc;
@@ -85,6 +87,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(route_archive::build_router())
         .merge(schedules::build_router())
         .merge(sessions::build_router())
+        .merge(user_sync::build_router())
         .merge(voice::build_router())
         .split_for_parts();
     add_shared_definitions(&mut document);

@@ -1,27 +1,29 @@
 //! Roster import and export. A request's body is the CSV or XLSX file itself.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::http::header::CONTENT_TYPE;
-use data_encoding::HEXLOWER;
 use quayvox_api::types::{
     Acknowledgement, ChangeRequest, ErrorCode, RosterAcknowledgement, Schedule,
 };
 use quayvox_api::{generate_key, parse_time};
 use quayvox_control::{ChangeCommand, Command, ConflictRule, EffectTracker, Request};
 use quayvox_roster::{
-    ExportFormat, ParseRosterError, Plan, PlanOptions, Roster, RosterPreview, UserChange,
+    ChannelFlags, ExportFormat, Plan, PlanOptions, Roster, RosterPreview, UserChange,
     resembles_name,
 };
 use quayvox_routing::{Change, Operation, Revision, Snapshot, UserId, Version};
 use serde::Deserialize;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
 
 use super::changes::{authorize_retry, build_change_command, reject_as_conflict};
 use super::prelude::*;
 use super::schedules::add_schedule;
+use super::uploads::{
+    build_file_id, check_expected_version, find_base_snapshot, join_first_items, parse_upload,
+};
 use crate::analysis::effect::create_tracker;
 use crate::analysis::name_ids::{NameIds, Reference, find_entity_id, require_entity_name};
 use crate::analysis::safety::SafetyRisks;
@@ -29,17 +31,11 @@ use crate::http::Body;
 use crate::scheduled_work::{RunReport, ScheduledWork, get_roster_scope, update_listed_name};
 use crate::scheduler::earlier_runs::Assignments;
 
-const MAX_LISTED_CONFLICT_COUNT: usize = 10;
-/// In characters: a digest, and the name of a sheet.
-const MAX_FILE_ID_LENGTH: usize = 100;
-/// A roster with more names keeps its [`PARSER`] permit until its request ends.
+/// A roster with more names keeps the parser's permit until its request ends.
 const MAX_CONCURRENT_NAME_COUNT: usize = 50_000;
 
 /// The number of earlier changes whose effect a roster that alters nothing checks.
 const MAX_CHECKED_VERSION_COUNT: usize = 8;
-
-/// A small workbook can expand to hundreds of megabytes, so one is parsed at a time.
-static PARSER: Semaphore = Semaphore::const_new(1);
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
@@ -55,6 +51,13 @@ pub fn build_router() -> ApiRouter {
 struct RosterQuery {
     create_users: bool,
     create_channels: bool,
+    /// The new channels of the Channel columns are safety-critical.
+    safety_critical: bool,
+    /// The new channels of the Channel columns are recorded; admins only.
+    recorded: bool,
+    /// People who have no row leave the channels that the rows name, except priority and
+    /// evacuation channels.
+    replace: bool,
     /// The worksheet, if several hold a roster.
     sheet: Option<String>,
     /// The idempotency key: a repeated request with the same file gets the first one's result.
@@ -88,15 +91,11 @@ impl RosterQuery {
         &self,
         file: &[u8],
     ) -> HttpResult<(Option<SemaphorePermit<'static>>, Roster)> {
-        let permit = PARSER.acquire().await.expect("the semaphore is never closed");
-        let result = block_in_place(|| {
-            quayvox_node::process::release_free_memory();
-            Roster::parse(file, self.sheet.as_deref())
-        });
-        let roster = result.map_err(|error| match error {
-            ParseRosterError::TooLarge { .. } => HttpError::new(ErrorCode::TooLarge, error),
-            _ => HttpError::invalid(error),
-        })?;
+        let (permit, mut roster) =
+            parse_upload(|| Roster::parse(file, self.sheet.as_deref())).await?;
+        roster.replaces_members = self.replace;
+        roster.new_channel_flags =
+            ChannelFlags { safety_critical: self.safety_critical, recorded: self.recorded };
         let is_large = roster.iter_names().nth(MAX_CONCURRENT_NAME_COUNT).is_some();
         Ok((is_large.then_some(permit), roster))
     }
@@ -140,19 +139,20 @@ impl RosterQuery {
         plan: &Plan,
         omitted_users: &BTreeSet<String>,
     ) -> BTreeMap<String, Vec<u8>> {
-        let mut users = HashSet::from_iter(plan.listed_users.iter().copied());
+        let mut users = plan.listed_users.clone();
         for user in omitted_users.iter().filter_map(|name| state.snapshot.find_user(name)) {
             users.remove(&user.id);
         }
         let next_record =
             self.base_version.and_then(|base| state.find_audit_record(Version(base + 1)));
         let end_ms = next_record.map_or(i64::MAX, |record| record.time_ms);
-        Assignments::Roster(users, get_roster_scope(roster)).build_superseded_reports(
-            state,
-            caller.get_site_limit(),
-            &format!("a roster of {:?}", caller.actor),
-            |run| run.result.as_ref().is_some_and(|result| result.time_ms < end_ms),
-        )
+        Assignments::Roster(users, &plan.replaced_channels, get_roster_scope(roster))
+            .build_superseded_reports(
+                state,
+                caller.get_site_limit(),
+                &format!("a roster of {:?}", caller.actor),
+                |run| run.result.as_ref().is_some_and(|result| result.time_ms < end_ms),
+            )
     }
 
     /// Plans `roster` for the users and channels that it denoted in `base`. Also returns the users
@@ -207,6 +207,10 @@ impl RosterQuery {
             conflicts.push(format!("row {row}: {user}"));
             users.insert(user);
         }
+        for user in plan.remove_concurrent_departures(base, current) {
+            conflicts.push(format!("no row: {user}"));
+            users.insert(user);
+        }
         if conflicts.is_empty() || self.skip_conflicts {
             return Ok((plan, users));
         }
@@ -218,33 +222,10 @@ impl RosterQuery {
     }
 }
 
-fn join_first_items(mut items: impl Iterator<Item = String>, separator: &str) -> String {
-    let mut listed = Vec::from_iter(items.by_ref().take(MAX_LISTED_CONFLICT_COUNT));
-    let omitted_count = items.count();
-    listed.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
-    listed.join(separator)
-}
-
 /// Returns one line for each outstanding operation that `superseded_reports` cancel.
 fn list_cancelled_moves(superseded_reports: &BTreeMap<String, Vec<u8>>) -> Vec<String> {
     let reports = superseded_reports.values().map(|json| serde_json::from_slice::<RunReport>(json));
     reports.flatten().flat_map(|report| report.skipped).collect()
-}
-
-fn find_base_snapshot(
-    caller: &Caller,
-    state: &NodeState,
-    version: Version,
-) -> HttpResult<Snapshot> {
-    state.check_base_version(version).map_err(reject_as_conflict)?;
-    let revision = Revision { version, ..state.snapshot.revision };
-    (caller.server.previews.find_snapshot(state, version))
-        .or_else(|| state.snapshot_cache.rebuild_snapshot(state, revision))
-        .ok_or_else(|| {
-            reject_as_conflict(format!(
-                "base_version {version} is not in the audit log; preview again"
-            ))
-        })
 }
 
 /// Compare a roster with the current routes
@@ -263,11 +244,14 @@ async fn preview_roster(
     Ok(block_in_place(|| {
         let names =
             SafetyRisks::from_operations(&state, plan.get_operations()).collect_user_names();
+        let is_at_risk = |name: &str| {
+            state.snapshot.find_user(name).is_some_and(|user| names.contains(&*user.name))
+        };
         for change in &mut plan.preview.changes {
-            change.needs_confirmation = state
-                .snapshot
-                .find_user(&change.user)
-                .is_some_and(|user| names.contains(&*user.name));
+            change.needs_confirmation = is_at_risk(&change.user);
+        }
+        for departure in &mut plan.preview.departures {
+            departure.needs_confirmation = is_at_risk(&departure.user);
         }
         let reports =
             query.build_superseded_reports(&caller, &roster, &state, &plan, &BTreeSet::new());
@@ -291,15 +275,9 @@ async fn apply_roster(
         return Err(HttpError::invalid("at is a parameter of /v1/rosters/schedule"));
     }
     let (_permit, roster) = query.parse_roster(&file).await?;
-    // A retry can derive other operations than the first attempt, so the file identifies it.
-    let digest = ring::digest::digest(&ring::digest::SHA256, &file);
     let key = query.key.clone().unwrap_or_else(generate_key);
-    let file_id =
-        HEXLOWER.encode(&digest.as_ref()[..8]) + query.sheet.as_deref().unwrap_or_default();
-    let intent = format!(
-        "apply roster {}",
-        file_id.escape_debug().take(MAX_FILE_ID_LENGTH).collect::<String>()
-    );
+    let verb = if query.replace { "replace members with" } else { "apply" };
+    let intent = format!("{verb} roster {}", build_file_id(&file, query.sheet.as_deref()));
     // A roster that changes nothing takes no version, but its key needs a result too.
     let empty_command = Command::LogAdministration(format!("{intent}, which changes nothing"));
     let template = ChangeCommand {
@@ -316,6 +294,7 @@ async fn apply_roster(
             lagging_version: None,
             skipped_users,
             cancelled_moves: Vec::new(),
+            kept_users: Vec::new(),
             hidden_row_count,
         }
     };
@@ -403,17 +382,11 @@ async fn apply_roster(
     query.require_matching_names(&plan.preview, cancellation.flatten(), || {
         SafetyRisks::from_operations(&state, plan.get_operations()).describe_risks()
     })?;
+    let kept_users = plan.preview.kept_users.clone();
     let operations = plan.into_operations().map_err(HttpError::invalid)?;
     let submission = async {
         if operations.is_empty() {
-            if let Some(expected) =
-                query.expected_version.filter(|version| *version != revision.version.0)
-            {
-                return Err(reject_as_conflict(format!(
-                    "expected_version is {expected}, but the current version is {}",
-                    revision.version
-                )));
-            }
+            check_expected_version(query.expected_version, revision.version)?;
             return submit_empty_roster(Some(skipped_users), superseded_reports).await;
         }
         let request = ChangeRequest {
@@ -438,9 +411,9 @@ async fn apply_roster(
     match submission.await {
         // A concurrent attempt may have used the other command.
         Err(_) if caller.get_state().has_key(&caller.actor, &key) => fetch_earlier_result().await,
-        result => {
-            result.map(|Json(answer)| Json(RosterAcknowledgement { cancelled_moves, ..answer }))
-        }
+        result => result.map(|Json(answer)| {
+            Json(RosterAcknowledgement { cancelled_moves, kept_users, ..answer })
+        }),
     }
 }
 
@@ -533,6 +506,12 @@ async fn schedule_roster(
     let mut description = format!("{prefix}roster of {} users", preview.row_count);
     if preview.hidden_row_count > 0 {
         description += &format!(", {} of them in hidden rows", preview.hidden_row_count);
+    }
+    if query.replace {
+        description += ", which replaces the other members of its channels";
+    }
+    if query.recorded {
+        caller.require_role(quayvox_control::AccessRole::Admin)?;
     }
     let work = ScheduledWork::Roster(roster, query.get_options());
     add_schedule(&caller, &state, &key, at, description, work).await.map(Json)

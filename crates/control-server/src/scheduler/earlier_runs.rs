@@ -51,13 +51,16 @@ pub fn find_prerequisites(
 }
 
 /// The memberships that a run or a roster sets, at once or at its confirmation.
-pub enum Assignments {
-    Roster(HashSet<UserId>, RosterScope),
+pub enum Assignments<'a> {
+    /// The listed users, and the channels whose other members the roster takes out.
+    Roster(HashSet<UserId>, &'a HashSet<ChannelId>, RosterScope),
+    /// The people whom a sync has found employed, so that no earlier removal applies to them.
+    Employees(&'a HashSet<UserId>),
     /// The user and the source channel of each move, and of each leave with a join.
     Moves(HashSet<(UserId, ChannelId)>),
 }
 
-impl Assignments {
+impl Assignments<'_> {
     pub fn from_batch(snapshot: &Snapshot, batch: &[Operation]) -> Self {
         let joins = batch.iter().filter_map(|operation| match operation {
             Operation::Join(join) => Some(snapshot.find_user(&join.user)?.id),
@@ -74,18 +77,24 @@ impl Assignments {
     }
 
     fn supersedes_operation(&self, snapshot: &Snapshot, operation: &Operation) -> bool {
+        if let (Self::Employees(users), Operation::RemoveUser(removal)) = (self, operation) {
+            return snapshot.find_user(&removal.user).is_some_and(|user| users.contains(&user.id));
+        }
         let Some((user, channel)) = find_membership(snapshot, operation) else { return false };
         match self {
+            Self::Employees(_) => false,
             Self::Moves(sources) => {
                 !matches!(operation, Operation::Join(_)) && sources.contains(&(user, channel))
             }
-            Self::Roster(users, scope) => {
+            Self::Roster(users, replaced_channels, scope) => {
+                let enters_replaced_channel = find_new_membership(snapshot, operation)
+                    .is_some_and(|(_, channel)| replaced_channels.contains(&channel));
                 let is_listening = snapshot.get_speak_right(user, channel).is_none()
                     && match operation {
                         Operation::Join(join) => join.listen_only,
                         _ => snapshot.users[&user].channels.contains(&channel),
                     };
-                users.contains(&user)
+                (users.contains(&user) || enters_replaced_channel)
                     && if is_listening {
                         scope.sets_listen_channels
                     } else {

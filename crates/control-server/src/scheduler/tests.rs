@@ -102,6 +102,12 @@ impl NodeState {
         self.schedule_work(id, ScheduledWork::Roster(roster, options));
     }
 
+    fn schedule_replacement(&mut self, id: &str, rows: &str) {
+        let mut roster = Roster::parse(format!("Name;Channel\n{rows}").as_bytes(), None).unwrap();
+        roster.replaces_members = true;
+        self.schedule_work(id, ScheduledWork::Roster(roster, PlanOptions::default()));
+    }
+
     /// `concurrent` commits between the run's preparation and its commit.
     fn attempt_run(&mut self, id: &str, concurrent: &[Operation]) -> Result<Revision, Rejection> {
         let run = prepare_run(self, &self.schedules.records[id]).unwrap();
@@ -683,4 +689,27 @@ fn superseded_move_takes_its_dependent_moves_with_it() {
             assert_eq!(RunReport::load(&state.schedules.records[id]).skipped.len(), 1);
         }
     }
+}
+
+#[test]
+fn replacement_follows_renames_and_holds_back_the_previous_shift_of_a_lift() {
+    let mut state = create_state();
+    state.apply_operations(&[add_person("Di", "4")]);
+    state.schedule_replacement("night", "Anna;Lift\nDi;Yard");
+    state.apply_operations(&[rename_user("Anna", "Ann"), rename_channel("Yard", "Stack")]);
+    state.complete_run("night");
+    assert_eq!(state.describe_members("Stack"), "Di (4)");
+    assert_eq!(state.describe_members("Lift"), "Ann (1), Bo (2)");
+    state.confirm_run("night");
+    assert_eq!(state.describe_members("Lift"), "Ann (1)");
+}
+
+#[test]
+fn replacement_supersedes_a_held_back_move_into_its_channel() {
+    let mut state = create_state();
+    state.schedule_roster("day", "Bo;2;Yard");
+    state.complete_run("day");
+    state.schedule_replacement("night", "Cy;Yard");
+    state.complete_run("night");
+    assert_eq!(list_outstanding_operations(&state.schedules.records["day"], &state), []);
 }

@@ -57,6 +57,18 @@ fn compute_hash(key: &[u8], badge: &str) -> Bytes {
     Bytes::copy_from_slice(tag.as_ref())
 }
 
+/// The hash of an empty badge is empty.
+fn compute_checked_hash(key: &[u8], badge: &str) -> Result<Bytes, Rejection> {
+    let badge = badge.trim();
+    match badge.chars().count() {
+        0 => Ok(Bytes::new()),
+        1..=MAX_BADGE_LENGTH if !badge.contains(char::is_control) => Ok(compute_hash(key, badge)),
+        _ => Err(reject_as_invalid(format!(
+            "badge must have at most {MAX_BADGE_LENGTH} characters and no control character"
+        ))),
+    }
+}
+
 impl Badges {
     pub(super) fn hash_badge(&self, badge: &str) -> Bytes {
         compute_hash(&self.key, badge)
@@ -69,16 +81,17 @@ impl Badges {
         badges: impl Iterator<Item = &'a str>,
     ) -> Result<BadgeHashes, Rejection> {
         let key = Bytes::copy_from_slice(if self.key.is_empty() { initial_key } else { &self.key });
-        let hashes = badges.map(str::trim).map(|badge| match badge.chars().count() {
-            0 => Ok(Bytes::new()),
-            1..=MAX_BADGE_LENGTH if !badge.contains(char::is_control) => {
-                Ok(compute_hash(&key, badge))
-            }
-            _ => Err(reject_as_invalid(format!(
-                "badge must have at most {MAX_BADGE_LENGTH} characters and no control character"
-            ))),
-        });
+        let hashes = badges.map(|badge| compute_checked_hash(&key, badge));
         Ok(BadgeHashes { hashes: hashes.collect::<Result<_, _>>()?, key })
+    }
+
+    /// Fails if `badge` cannot be assigned.
+    pub fn find_badge_owner<'a>(
+        &self,
+        badge: &str,
+        snapshot: &'a Snapshot,
+    ) -> Result<Option<&'a User>, Rejection> {
+        Ok(self.find_owner(&compute_checked_hash(&self.key, badge)?, snapshot))
     }
 
     pub fn has_badge(&self, user: &User) -> bool {

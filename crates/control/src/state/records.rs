@@ -161,6 +161,9 @@ pub struct ScheduledChange {
     /// Orders schedules with equal `due_at_ms`. The state assigns it; 0 below rules version 3.
     #[prost(uint64, tag = 11)]
     pub sequence_number: u64,
+    /// `payload` is a roster with an option that a leader below rules version 4 would ignore.
+    #[prost(bool, tag = 12)]
+    pub has_roster_options: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -1,5 +1,7 @@
 //! The crate's integration tests, in one binary so that it is linked once.
 
 mod numbers;
+mod replacement;
 mod roster;
 mod saved_files;
+mod staff;

@@ -1,4 +1,5 @@
-"""Calls, patches, emergency voice, pooled devices, restores and renames, under random faults.
+"""Calls, patches, emergency voice, pooled devices, restores, renames, shift changes and syncs of
+people, under random faults.
 
 Everyone talks throughout. Each operation meets its own faults, and these checks follow:
 
@@ -76,11 +77,12 @@ class Run:
         for channel in hearing_model.CHANNELS:
             cluster.run_ctl("channel", "add", channel)
         for user, channel in self.model.routes.channels.items():
+            options = ["--number", str(self.model.routes.numbers[user])]
             if site := hearing_model.PERSONAL_SITES.get(user):
-                options = ["--site", site] + ["--dispatcher"] * (user == hearing_model.DISPATCHER)
+                options += ["--site", site] + ["--dispatcher"] * (user == hearing_model.DISPATCHER)
                 self.headsets[user] = cluster.create_personal_headset(user, [channel], options)
             else:
-                cluster.add_user(user, [channel], ["--badge", user])
+                cluster.add_user(user, [channel], [*options, "--badge", user])
         for label in hearing_model.DEVICES:
             self.headsets[label] = cluster.create_pooled_headset(label)
         for headset in self.headsets.values():
@@ -244,7 +246,7 @@ class Step:
                 self.send_command()
         elif not (actual and expected):
             return
-        elif was_killed and expected["target"].startswith(EMERGENCY):
+        elif was_killed and (expected["target"] or "").startswith(EMERGENCY):
             run_command(headset, "answer-emergency")
         elif verb == "restore" and not actual["target"]:
             run_command(headset, f"channel {expected['target']}")
@@ -304,6 +306,8 @@ def run_test(cluster, is_control):
         if operation.arguments == ["backup"]:
             run.save_backup()
             continue
+        for name, text in operation.files.items():
+            (cluster.directory / name).write_text(text)
         candidates = [*run.headsets, *[operation.headset] * 6 * bool(operation.headset)]
         faults = draw_faults(fault_random, cluster, fault_random.choice(candidates))
         faults = [] if is_control else faults
@@ -321,7 +325,7 @@ parser = argparse.ArgumentParser(
     description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
 )
 parser.add_argument("--seed", type=int, default=1)
-parser.add_argument("--round-count", type=int, default=1, help="a round has about 21 operations")
+parser.add_argument("--round-count", type=int, default=1, help="a round has about 25 operations")
 parser.add_argument("--control", action="store_true")
 parser.add_argument("--keep", action="store_true")
 arguments = parser.parse_args()

@@ -161,8 +161,17 @@ impl Context {
         acknowledgement: Acknowledgement,
         awaited_version: Version,
     ) -> anyhow::Result<()> {
-        let version = acknowledgement.version;
-        let mut report = serde_json::to_value(&acknowledgement)?;
+        self.report_answer(&acknowledgement, acknowledgement.version, awaited_version).await
+    }
+
+    /// Like `report_effect`, for an `answer` that has the fields of an acknowledgement, and others.
+    pub async fn report_answer(
+        &self,
+        answer: &impl Serialize,
+        version: Version,
+        awaited_version: Version,
+    ) -> anyhow::Result<()> {
+        let mut report = serde_json::to_value(answer)?;
         let mut text = format!("acknowledged: version {version}");
         let mut result = Ok(());
         if self.options.wait {

@@ -19,6 +19,7 @@ mod rosters;
 mod schedules;
 mod sites;
 mod status;
+mod user_sync;
 mod users;
 
 use std::process::ExitCode;

@@ -1,7 +1,7 @@
 //! `quayvox ctl roster`.
 
 use std::io::Read;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
 use quayvox_api::Request;
@@ -14,6 +14,8 @@ use super::output::{format_flags, format_optional, format_table};
 use super::schedules::format_schedules;
 use crate::standard_streams::print_diagnostic;
 
+const MAX_LISTED_NAME_COUNT: usize = 10;
+
 #[derive(clap::Subcommand)]
 pub enum RosterCommand {
     /// Show what a roster would change
@@ -22,7 +24,7 @@ pub enum RosterCommand {
     /// Apply a roster atomically, now or at a set time
     #[command(alias = "import")]
     #[command(
-        after_help = "Example:\n  quayvox ctl roster apply night.xlsx --at '2027-03-28 22:00'"
+        after_help = "To load people and their badges, use `quayvox ctl user sync`.\n\nExample:\n  quayvox ctl roster apply night.xlsx --replace --at '2027-03-28 22:00'"
     )]
     Apply {
         #[command(flatten)]
@@ -56,6 +58,16 @@ pub struct RosterFile {
     /// Add the channels that do not exist, instead of reporting them
     #[arg(long)]
     create_channels: bool,
+    /// Make the new channels of the Channel columns safety-critical
+    #[arg(long, requires = "create_channels")]
+    safety_critical: bool,
+    /// Record the new channels of the Channel columns; admins only
+    #[arg(long, requires = "create_channels")]
+    recorded: bool,
+    /// End the previous shift: people who have no row leave the channels that the rows name, except
+    /// priority and evacuation channels
+    #[arg(long)]
+    replace: bool,
     /// The worksheet, if several hold a roster
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
@@ -63,22 +75,29 @@ pub struct RosterFile {
 
 impl RosterFile {
     fn build_request(&self, action: &str, mut query: Value) -> anyhow::Result<Request> {
-        let mut bytes = Vec::new();
-        std::fs::File::open(&self.file)
-            .and_then(|file| file.take(MAX_FILE_SIZE as u64 + 1).read_to_end(&mut bytes))
-            .with_context(|| format!("cannot read {}", self.file.display()))?;
-        query["create_users"] = self.create_users.into();
-        query["create_channels"] = self.create_channels.into();
+        for (name, is_set) in [
+            ("create_users", self.create_users),
+            ("create_channels", self.create_channels),
+            ("safety_critical", self.safety_critical),
+            ("recorded", self.recorded),
+            ("replace", self.replace),
+        ] {
+            query[name] = is_set.then_some(true).into();
+        }
         query["sheet"] = self.sheet.clone().into();
-        let query: Vec<_> =
-            query.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null()).collect();
-        Ok(Request::post_bytes(
-            &format!("/v1/rosters/{action}"),
-            "application/octet-stream",
-            bytes.into(),
-        )
-        .with_query(&query))
+        build_upload(&format!("/v1/rosters/{action}"), &self.file, &query)
     }
+}
+
+/// `query` is an object. Its null values are omitted.
+pub fn build_upload(path: &str, file: &Path, query: &Value) -> anyhow::Result<Request> {
+    let mut bytes = Vec::new();
+    std::fs::File::open(file)
+        .and_then(|file| file.take(MAX_FILE_SIZE as u64 + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", file.display()))?;
+    let query: Vec<_> =
+        query.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null()).collect();
+    Ok(Request::post_bytes(path, "application/octet-stream", bytes.into()).with_query(&query))
 }
 
 pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::Result<()> {
@@ -105,6 +124,7 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
                 lagging_version,
                 skipped_users,
                 cancelled_moves,
+                kept_users,
                 hidden_row_count,
             } = context.get_client().fetch_json(request).await?;
             if is_empty {
@@ -130,6 +150,9 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
             }
             for line in cancelled_moves {
                 print_diagnostic(format_args!("warning: held-back {line}"));
+            }
+            if !kept_users.is_empty() {
+                print_diagnostic(format_args!("warning: {}", describe_kept_users(&kept_users)));
             }
             let awaited_version = lagging_version.unwrap_or(acknowledgement.version);
             context.report_effect(acknowledgement, awaited_version).await
@@ -161,18 +184,21 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
 fn format_preview(preview: &RosterPreview) -> String {
     let changes = Vec::from_iter(preview.changes.iter().filter(|change| change.has_operations()));
     let mut text = format!("{} of {} users change", changes.len(), preview.row_count);
-    for (label, names) in [
-        ("new channels", &preview.new_channels),
-        ("ignored columns", &preview.ignored_columns),
-        ("hidden columns, ignored", &preview.hidden_columns),
-    ] {
-        if !names.is_empty() {
-            text += &format!("\n{label}: {names:?}");
-        }
+    if !preview.departures.is_empty() {
+        text += &format!("\n{} users with no row leave its channels", preview.departures.len());
     }
-    if preview.hidden_row_count > 0 {
-        text += &format!("\n{}", describe_hidden_rows(preview.hidden_row_count));
+    if !preview.kept_users.is_empty() {
+        text += &format!("\n{}", describe_kept_users(&preview.kept_users));
     }
+    if !preview.new_channels.is_empty() {
+        let names = &preview.new_channels;
+        text += &format!("\n{} new channels: {}", names.len(), format_first_names(names));
+    }
+    text += &format_omissions(
+        &preview.ignored_columns,
+        &preview.hidden_columns,
+        preview.hidden_row_count,
+    );
     for mismatch in preview.changes.iter().filter_map(|change| change.describe_name_mismatch()) {
         text += &format!("\n{mismatch}; it needs --confirm, and renames nobody");
     }
@@ -184,7 +210,7 @@ fn format_preview(preview: &RosterPreview) -> String {
     for line in &preview.cancelled_moves {
         text += &format!("\nif applied now, it cancels held-back {line}");
     }
-    if changes.is_empty() {
+    if changes.is_empty() && preview.departures.is_empty() {
         return text;
     }
     let rows = changes.iter().map(|change| {
@@ -197,15 +223,58 @@ fn format_preview(preview: &RosterPreview) -> String {
             format_flags(&[(change.is_new, "new"), (change.needs_confirmation, "needs --confirm")]),
         ]
     });
-    format_table(["ROW", "USER", "BEFORE", "AFTER", "NEW SITE", "NOTES"], rows)
+    let departures = preview.departures.iter().map(|departure| {
+        [
+            "-".into(),
+            departure.user.clone(),
+            format_memberships(&departure.before),
+            format_memberships(&departure.after),
+            "-".into(),
+            format_flags(&[(true, "no row"), (departure.needs_confirmation, "needs --confirm")]),
+        ]
+    });
+    format_table(["ROW", "USER", "BEFORE", "AFTER", "NEW SITE", "NOTES"], rows.chain(departures))
         + &format!(
             "\n{text}\nto detect later changes, apply with --base-version {}",
             preview.version
         )
 }
 
-fn describe_hidden_rows(row_count: usize) -> String {
-    format!("the roster includes {row_count} hidden or filtered rows")
+/// Returns one line, after a line break, for each part of a file that its author may overlook.
+pub fn format_omissions(
+    ignored_columns: &[String],
+    hidden_columns: &[String],
+    hidden_row_count: usize,
+) -> String {
+    let mut text = String::new();
+    for (label, names) in
+        [("ignored columns", ignored_columns), ("hidden columns, ignored", hidden_columns)]
+    {
+        if !names.is_empty() {
+            text += &format!("\n{label}: {names:?}");
+        }
+    }
+    if hidden_row_count > 0 {
+        text += &format!("\n{}", describe_hidden_rows(hidden_row_count));
+    }
+    text
+}
+
+pub fn describe_hidden_rows(row_count: usize) -> String {
+    format!("the file includes {row_count} hidden or filtered rows")
+}
+
+fn describe_kept_users(names: &[String]) -> String {
+    let (count, names) = (names.len(), format_first_names(names));
+    format!("{count} users with no row stay, because they are outside your sites: {names}")
+}
+
+fn format_first_names(names: &[String]) -> String {
+    let (listed, omitted) = names.split_at(names.len().min(MAX_LISTED_NAME_COUNT));
+    match omitted.len() {
+        0 => format!("{listed:?}"),
+        count => format!("{listed:?}, and {count} more that --json lists"),
+    }
 }
 
 fn format_memberships(memberships: &[Membership]) -> String {

@@ -50,7 +50,21 @@ pub enum UserCommand {
     Remove { user: String },
     /// List users
     #[command(after_help = "Example:\n  quayvox ctl user list --search søren")]
-    List(ListOptions),
+    List {
+        #[command(flatten)]
+        options: ListOptions,
+        /// Only those who are online
+        #[arg(long)]
+        online: bool,
+    },
+    /// Add, update and remove people and their badges, as an HR export states
+    #[command(after_help = "\
+Someone who has an employee number and no row is a leaver. Removing anyone who is online, or over 1% of
+the people, needs --confirm. A leaver in a safety-critical channel that is in use is held back even so.
+
+Example:
+  quayvox ctl user sync hr.csv --preview")]
+    Sync(super::user_sync::SyncOptions),
     /// Show a user's channels, mute state and headsets
     #[command(after_help = "Example:\n  quayvox ctl --json user show Anna")]
     Show(ShowOptions),
@@ -146,10 +160,12 @@ pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Res
         UserCommand::Remove { user } => {
             context.submit_change(Operation::from(RemoveUser { user })).await
         }
-        UserCommand::List(options) => {
-            let format_text = |users: &Vec<_>| format_users(users);
-            context.print_response(options.into_request("/v1/users"), format_text).await
+        UserCommand::List { options: ListOptions { search, site, stale }, online } => {
+            let query = UserListQuery { search, site, online, stale };
+            let request = Request::get("/v1/users").with_query(&query).allow_stale(stale);
+            context.print_response(request, |users: &Vec<_>| format_users(users)).await
         }
+        UserCommand::Sync(options) => super::user_sync::run_command(options, context).await,
         UserCommand::Show(options) => {
             context.print_response(options.into_request("/v1/user"), format_user).await
         }

@@ -1,0 +1,214 @@
+//! Makes the people agree with an HR export. A request's body is the CSV or XLSX file itself.
+
+use quayvox_api::generate_key;
+use quayvox_api::types::{Acknowledgement, ErrorCode, SyncAcknowledgement};
+use quayvox_control::{ChangeCommand, Command, Request};
+use quayvox_roster::{
+    PersonChange, PersonUpdate, StaffList, StatusValues, SyncPlan, SyncPlanner, SyncPreview,
+};
+use quayvox_routing::{Revision, Snapshot, User, UserId, Version};
+use serde::Deserialize;
+use tokio::task::block_in_place;
+use utoipa::IntoParams;
+
+use super::changes::{authorize_retry, reject_as_conflict};
+use super::prelude::*;
+use super::uploads::{
+    build_file_id, check_expected_version, find_base_snapshot, join_first_items, parse_upload,
+};
+use crate::http::Body;
+use crate::people::{ClusterContext, hold_back_leavers};
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new().routes(routes!(preview_sync)).routes(routes!(sync_users))
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct SyncQuery {
+    /// The worksheet, if several hold a staff list.
+    sheet: Option<String>,
+    /// The file lists only some people, so someone who has no row is no leaver.
+    partial: bool,
+    /// Further Status values of employees, separated by commas.
+    active_statuses: String,
+    /// Further Status values of leavers, separated by commas.
+    leaver_statuses: String,
+    /// The idempotency key: a repeated request with the same file gets the first one's result.
+    key: Option<String>,
+    /// A conflict unless this is the current version.
+    expected_version: Option<u64>,
+    /// The preview's version. It is a conflict if the sync changes someone who has since been added
+    /// or removed, or got another name, number, site or badge.
+    base_version: Option<u64>,
+    /// Accepts the preview's `confirmation_reasons`. Leavers are held back even so.
+    confirmed: bool,
+}
+
+impl SyncQuery {
+    fn plan_sync(&self, list: &StaffList, caller: &Caller, state: &NodeState) -> SyncPlan {
+        let [active, leaver] = [&self.active_statuses, &self.leaver_statuses]
+            .map(|values| values.split_terminator(',').map(String::from).collect());
+        let context = ClusterContext::new(caller, state);
+        let limit = caller.get_site_limit();
+        // The list of a dispatcher who is limited to sites covers only those.
+        let is_covered =
+            |user: &User| !self.partial && limit.check_site("user", &user.name, user.site).is_ok();
+        let planner = SyncPlanner::new(&state.snapshot, &context);
+        list.plan_sync(planner, &StatusValues { active, leaver }, is_covered)
+    }
+}
+
+/// Compare an HR export with the current people
+#[utoipa::path(post, path = "/v1/users/sync/preview", params(SyncQuery),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, body = SyncPreview)))]
+async fn preview_sync(
+    caller: Dispatcher,
+    Query(query): Query<SyncQuery>,
+    Body(file): Body,
+) -> HttpResult<Response> {
+    let (_permit, list) = parse_upload(|| StaffList::parse(&file, query.sheet.as_deref())).await?;
+    let state = caller.read_state().await?;
+    Ok(block_in_place(|| {
+        caller.server.previews.record_snapshot(&state.snapshot);
+        Json(query.plan_sync(&list, &caller, &state).preview).into_response()
+    }))
+}
+
+/// Add, update and remove people atomically, as an HR export states
+///
+/// A file that alters nothing is acknowledged with the current version.
+#[utoipa::path(post, path = "/v1/users/sync", params(SyncQuery),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, body = SyncAcknowledgement)))]
+async fn sync_users(
+    caller: Dispatcher,
+    Query(query): Query<SyncQuery>,
+    Body(file): Body,
+) -> JsonResult<SyncAcknowledgement> {
+    let (_permit, list) = parse_upload(|| StaffList::parse(&file, query.sheet.as_deref())).await?;
+    let key = query.key.clone().unwrap_or_else(generate_key);
+    let scope = if query.partial { "some users" } else { "users" };
+    let intent = format!("sync {scope} with {}", build_file_id(&file, query.sheet.as_deref()));
+    let sync = Sync { caller: &caller, key, intent };
+
+    let state = caller.read_state().await?;
+    let plan = block_in_place(|| query.plan_sync(&list, &caller, &state));
+    let mut leavers = plan.held_back_users.clone();
+    let first_attempt = match state.has_key(&caller.actor, &sync.key) {
+        true => None,
+        false => match sync.submit_plan(&query, &plan, &state).await {
+            // A concurrent attempt may have used the other command.
+            Err(_) if caller.get_state().has_key(&caller.actor, &sync.key) => None,
+            result => Some((result?, plan.applied.is_none())),
+        },
+    };
+    let summary = first_attempt.map(|_| plan.preview.summarize_changes());
+    let (Revision { lineage, version }, is_empty) = match first_attempt {
+        Some(result) => result,
+        None => sync.fetch_earlier_result().await?,
+    };
+    // The first attempt did not see a person whom a later change added.
+    let get_user = |id: &UserId| &state.snapshot.users[id];
+    leavers.retain(|id| first_attempt.is_some() || get_user(id).unmuted_since <= version);
+    hold_back_leavers(&caller, &sync.key, &leavers).await?;
+    Ok(Json(SyncAcknowledgement {
+        acknowledgement: Acknowledgement { version, lineage, key: sync.key },
+        is_empty,
+        summary,
+        held_back_users: leavers.iter().map(|id| get_user(id).name.to_string()).collect(),
+        hidden_row_count: plan.preview.hidden_row_count,
+    }))
+}
+
+/// One request, which its key and its intent identify.
+struct Sync<'a> {
+    caller: &'a Caller,
+    key: String,
+    intent: String,
+}
+
+impl Sync<'_> {
+    /// A sync that changes nothing takes no version, but its key needs a result too.
+    fn build_empty_command(&self) -> Command {
+        Command::LogAdministration(format!("{}, which changes nothing", self.intent))
+    }
+
+    async fn submit_plan(
+        &self,
+        query: &SyncQuery,
+        plan: &SyncPlan,
+        state: &NodeState,
+    ) -> HttpResult<Revision> {
+        let request = block_in_place(|| {
+            plan.preview.check_issues().map_err(HttpError::invalid)?;
+            if let Some(version) = query.base_version.map(Version) {
+                let base = find_base_snapshot(self.caller, state, version)?;
+                require_previewed_people(&plan.preview, &base, &state.snapshot)?;
+            }
+            let reasons = &plan.preview.confirmation_reasons;
+            if !query.confirmed && !reasons.is_empty() {
+                return Err(HttpError::new(ErrorCode::ConfirmationRequired, reasons.join("; ")));
+            }
+            check_expected_version(query.expected_version, state.snapshot.revision.version)?;
+            let context = ClusterContext::new(self.caller, state);
+            let command = match context.build_change_command(plan)? {
+                Some(command) => Command::Change(ChangeCommand {
+                    intent: Some(self.intent.clone()),
+                    expected_version: query.expected_version,
+                    ..command
+                }),
+                None => self.build_empty_command(),
+            };
+            let superseded_reports = context.build_superseded_reports(plan);
+            Ok(Request { superseded_reports, ..Request::new(&self.key, command) })
+        })?;
+        self.caller.submit_request(request).await
+    }
+
+    /// Also returns whether the first attempt changed nothing. Both commands only return the key's
+    /// stored result, if they match it.
+    async fn fetch_earlier_result(&self) -> HttpResult<(Revision, bool)> {
+        let Self { caller, key, intent } = self;
+        let command = ChangeCommand { intent: Some(intent.clone()), ..ChangeCommand::default() };
+        match caller.submit_command(key, command).await {
+            Ok(revision) => {
+                authorize_retry(caller, &caller.get_state(), revision.version)?;
+                Ok((revision, false))
+            }
+            Err(error) => {
+                let result = caller.submit_command(key, self.build_empty_command()).await;
+                Ok((result.or(Err(error))?, true))
+            }
+        }
+    }
+}
+
+/// Fails if `preview`, which is of `current`, has a change that the preview of `base` did not show.
+fn require_previewed_people(
+    preview: &SyncPreview,
+    base: &Snapshot,
+    current: &Snapshot,
+) -> HttpResult<()> {
+    let get_fields = |user: &User| (user.build_reference(), user.site, user.badge_serial);
+    let is_changed = |PersonChange { user, number, updates, .. }: &&PersonChange| {
+        if updates.contains(&PersonUpdate::Add) {
+            let was_known = number.iter().any(|number| base.find_user_by_number(number).is_some());
+            return was_known;
+        }
+        current.find_user(user).is_none_or(|user| {
+            base.users.get(&user.id).is_none_or(|old| get_fields(old) != get_fields(user))
+        })
+    };
+    let names = preview.changes.iter().filter(is_changed).map(|change| change.user.clone());
+    let names = join_first_items(names, ", ");
+    if names.is_empty() {
+        return Ok(());
+    }
+    Err(reject_as_conflict(format!(
+        "these people were changed after version {}; preview again: {names}",
+        base.revision.version
+    )))
+}

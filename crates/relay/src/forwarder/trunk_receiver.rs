@@ -33,7 +33,7 @@ pub(super) struct TrunkDatagram<'a> {
     pub sent_at: PeerTime,
     pub records: Peekable<Records<'a>>,
     pub may_change_trunk_state: bool,
-    /// No later datagram has arrived, and no other relay carried it.
+    /// No later datagram or handshake has arrived, and no other relay carried it.
     pub is_newest_direct: bool,
 }
 
@@ -56,9 +56,15 @@ impl TrunkReceiver<'_> {
     ) -> Result<Option<TrunkDatagram<'a>>, DropReason> {
         let index = self.trunks.find_index(id.node).ok_or(DropReason::UnknownSession)?;
         let trunk = &mut self.trunks.trunks[index];
+        // Each connection has its own counters, so a counter orders no datagram of another.
+        let has_current_keys = id.generation == trunk.id.generation;
+        let is_superseded = !has_current_keys
+            && (trunk.get_receiving_link(trunk.id.generation))
+                .is_some_and(|link| link.get_received_count() > 0);
         let link = trunk.get_receiving_link(id.generation).ok_or(DropReason::UnknownSession)?;
         let expected_counter = link.get_expected_count();
         let opened = link.open(now, datagram)?;
+        let is_newest = opened.is_newest && !is_superseded;
         let lost_count = opened.counter.saturating_sub(expected_counter);
         if let Some(datagram) = EncapsulatedDatagram::from_records(opened.records.clone()) {
             return self.carry_datagram(now, id.node, &datagram).map(|()| None);
@@ -84,10 +90,10 @@ impl TrunkReceiver<'_> {
         }) {
             match record? {
                 Record::Clock(echo) => link.clock.handle_echo(now, opened.sent_at, echo),
-                Record::Extension { kind: Heartbeat::RECORD_KIND, body } if opened.is_newest => {
+                Record::Extension { kind: Heartbeat::RECORD_KIND, body } if is_newest => {
                     heartbeat = Some(Heartbeat::parse(body)?);
                 }
-                Record::Extension { kind: Feedback::RECORD_KIND, body } if opened.is_newest => {
+                Record::Extension { kind: Feedback::RECORD_KIND, body } if is_newest => {
                     feedback = Some(Feedback::parse(body)?);
                 }
                 Record::Extension { kind: HeaderCodec::ACKNOWLEDGEMENT_KIND, body } => {
@@ -151,7 +157,7 @@ impl TrunkReceiver<'_> {
             sent_at: opened.sent_at,
             records,
             may_change_trunk_state: needs_reply || heartbeat.is_some(),
-            is_newest_direct: opened.is_newest && routing.via.is_none(),
+            is_newest_direct: is_newest && has_current_keys && routing.via.is_none(),
         }))
     }
 
@@ -216,5 +222,70 @@ impl TrunkReceiver<'_> {
         }
         self.trunks.queue_trunk(trunk_index);
         self.trunks.queue_frame(trunk_index, handle)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayvox_protocol::datagram::{ClockEcho, DatagramWriter, Link, SessionAddress};
+    use quayvox_protocol::transport::VoiceKeys;
+
+    use super::*;
+    use crate::worker::TrunkSetup;
+
+    const NOW: LocalTime = LocalTime::MIN_START;
+
+    fn create_link(generation: u8) -> Link {
+        let keys = VoiceKeys { send: [generation; 16], receive: [generation; 16] };
+        Link::new(&keys, SessionAddress::default())
+    }
+
+    /// Returns the peer's end of the new link.
+    fn connect_peer(trunks: &mut TrunkTable, generation: u8) -> (TrunkId, Link) {
+        let id = TrunkId { node: NodeId(2), generation };
+        let setup = TrunkSetup {
+            id,
+            remote_site: None,
+            ingress_rank: Default::default(),
+            incarnation: 1,
+            address: ([192, 0, 2, 1], generation.into()).into(),
+            link: create_link(generation),
+        };
+        trunks.set_trunk(NOW, setup);
+        (id, create_link(generation))
+    }
+
+    /// Returns whether the trunk has adopted the heartbeat, and whether it may follow its source.
+    fn deliver_heartbeat(trunks: &mut TrunkTable, (id, link): &mut (TrunkId, Link)) -> [bool; 2] {
+        let heartbeat = Heartbeat { accepts_ingress: true, ..Heartbeat::default() };
+        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        let mut writer = DatagramWriter::new(&mut buffer);
+        let echo =
+            ClockEcho { sent_at_micros: NOW.as_micros(), received_at_micros: NOW.as_micros() };
+        writer.push(&Record::Clock(echo));
+        heartbeat.write_record(&mut writer);
+        let length = link.seal(NOW, writer);
+        trunks.trunks[0].heartbeat = Heartbeat::default();
+        let mut receiver = TrunkReceiver {
+            trunks,
+            lines: &mut Lines::default(),
+            cache: &mut FrameCache::default(),
+            counters: &mut Counters::default(),
+            table: &SessionTable::default(),
+            topology: &Topology::default(),
+        };
+        let datagram = receiver.open_datagram(NOW, *id, &mut buffer[..length]).unwrap().unwrap();
+        [trunks.trunks[0].heartbeat.accepts_ingress, datagram.is_newest_direct]
+    }
+
+    #[test]
+    fn a_delayed_datagram_under_previous_keys_overrides_nothing_newer() {
+        let trunks = &mut TrunkTable::default();
+        let mut previous = connect_peer(trunks, 1);
+        assert_eq!(deliver_heartbeat(trunks, &mut previous), [true, true]);
+        let mut current = connect_peer(trunks, 2);
+        assert_eq!(deliver_heartbeat(trunks, &mut previous), [true, false]);
+        assert_eq!(deliver_heartbeat(trunks, &mut current), [true, true]);
+        assert_eq!(deliver_heartbeat(trunks, &mut previous), [false, false]);
     }
 }

@@ -144,3 +144,19 @@ The test's one seed now passes, which proves little: the worst seed is still 38%
 In the full-line test's scenario, important speech was under 99% on time in 5 of seeds 1 to 16. In all five, nearly every late frame was in the first two measured
 seconds, about 6 s after the headsets started. In one trace both senders were at their minimum of 96 kbit/s while the queue of the 500 kbit/s line still reached 97 ms,
 so something other than speech filled it. Presence between the sites is the first guess; it was not checked.
+
+## A queue that is older than the trunk
+
+That guess was wrong. A trace of every packet on the line showed the queue full from 0.75 s after the start until 11 s. Handshakes and the first session reports filled it before any trunk had
+a sample, so each sender's least transit time included it: they measured 0 to 20 ms of queueing where there were 100, and their probes refilled whatever drained. The reports were only
+40 kbit/s of new data, but 250 on the wire, because a full queue drops their large packets and admits small voice datagrams, and the transport's minimum window never slows the retransmissions.
+
+Nothing in the samples tells such a queue from a long route, so the senders now test it once. When a line first fills and its least round trip is over 80 ms, they stay at the minimum rate for up to 4 s,
+or until the round trip has fallen. A line that is really that long loses its ordinary speech once for those 4 s.
+
+| Seeds 1 to 96 | Important speech under 99% on time |
+| --- | --- |
+| Before | 14 |
+| **With the test** | **4**, the worst at 96.2% |
+
+Two of the four are the end of the same transient; the other two are not traced. We did not try to pace small reports, which would delay "in effect" on every line.

@@ -119,7 +119,7 @@ fn no_queue_stands_on_a_full_line_on_any_seed() {
         let seed = format!("seed={seed}");
         let (_, report) = run_limited(&["network.wan.capacity_mbit_s=0.5", "duration_s=20", &seed]);
         for name in ["lift", "all_call"] {
-            assert!(find_group(&report, name).on_time_percent.unwrap() >= 90.0, "{name}, {seed}");
+            assert!(find_group(&report, name).on_time_percent.unwrap() >= 95.0, "{name}, {seed}");
         }
     });
 }

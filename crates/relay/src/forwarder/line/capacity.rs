@@ -60,6 +60,12 @@ const CLEAR_LOAD_FACTOR: f32 = 4.1;
 const PEAK_LOAD_FACTOR: f32 = 1.5;
 /// The datagrams that must arrive between two outages to show that the line worked.
 const MIN_RECOVERY_COUNT: u32 = 8;
+/// A trunk that starts behind a queue takes it for the line's own delay. A line whose least round
+/// trip is longer may hide enough of a queue to make speech late.
+const MAX_CREDIBLE_ROUND_TRIP: Duration = Duration::from_millis(80);
+/// When such a line first fills, its senders stay at `MIN_CAPACITY` for up to this long, so that the
+/// queue, and the reliable messages that wait for room in it, drain.
+const DRAIN_DURATION: Duration = Duration::from_secs(4);
 /// About two streams. No line is assumed to be slower.
 const MIN_CAPACITY: f32 = 12_000.0;
 
@@ -109,6 +115,8 @@ pub(super) struct CapacityEstimator {
     /// The latest queue that only headsets showed, and the latest blind increase.
     queued_at: LocalTime,
     raised_at: LocalTime,
+    /// Set when the line first fills. See `DRAIN_DURATION`.
+    drain_deadline: Option<LocalTime>,
 }
 
 impl CapacityEstimator {
@@ -143,6 +151,23 @@ impl CapacityEstimator {
 
     /// Returns whether `capacity` was reduced because of a queue, which must now drain.
     pub fn record_sample(&mut self, now: LocalTime, sample: Sample, load: Load) -> bool {
+        let is_reduced = self.update_capacity(now, sample, load);
+        self.drain_hidden_queue(now) || is_reduced
+    }
+
+    /// Returns whether `capacity` was reduced.
+    fn drain_hidden_queue(&mut self, now: LocalTime) -> bool {
+        if self.level != LineLevel::Full
+            || now >= *self.drain_deadline.get_or_insert(now + DRAIN_DURATION)
+            || self.observer.trunk_round_trip <= Some(MAX_CREDIBLE_ROUND_TRIP)
+        {
+            return false;
+        }
+        self.probe = None;
+        std::mem::replace(&mut self.capacity, MIN_CAPACITY) > MIN_CAPACITY
+    }
+
+    fn update_capacity(&mut self, now: LocalTime, sample: Sample, load: Load) -> bool {
         self.sampled_at = now;
         if sample.outage_start.is_none() {
             self.counts_since_outage.add_counts(sample.counts.unwrap_or_default());

@@ -68,7 +68,7 @@ pub(super) struct LineObserver {
     estimator: LinkEstimator,
     jitter: JitterEstimator,
     /// The least round trip of the line's trunks.
-    trunk_round_trip: Option<Duration>,
+    pub trunk_round_trip: Option<Duration>,
     /// Samples of earlier datagrams are ignored.
     pub started_at: LocalTime,
     accepted_delay: Duration,

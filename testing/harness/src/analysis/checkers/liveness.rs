@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quayvox_routing::ChannelId;
+use quayvox_routing::{ChannelId, UserId};
 
 use super::alerts::is_unserved;
 use crate::analysis::changes::iter_applications;
@@ -28,13 +28,13 @@ fn is_awaiting_operator(history: &History) -> bool {
         })
 }
 
-/// Returns whether a change to the right of `headset` in `channel` cannot reach it until an operator
-/// acts. A mute concerns only a talker.
+/// Returns whether a change to the right of `headset` or of `talker` in `channel` cannot reach
+/// `headset` until an operator acts. A listener's gate needs the talker's right too.
 fn has_undelivered_change(
     history: &History,
     headset: &HeadsetRecord,
     channel: ChannelId,
-    is_talker: bool,
+    talker: UserId,
 ) -> bool {
     let applied = headset.views.last().map(|view| view.revision);
     // A revision that a relay still holds can be delivered.
@@ -45,9 +45,9 @@ fn has_undelivered_change(
         .filter(|change| change.get_acknowledgement().map(|(_, revision)| revision) > available);
     later_changes.flat_map(|change| &change.operations).any(|operation| match *operation {
         Move { user, to: joined, .. } | SetMember { user, channel: joined, .. } => {
-            (user, joined) == (headset.user, channel)
+            [headset.user, talker].contains(&user) && joined == channel
         }
-        SetMuted { user, .. } => is_talker && user == headset.user,
+        SetMuted { user, .. } => user == talker,
     })
 }
 
@@ -107,11 +107,9 @@ pub fn check_route_liveness(index: &HistoryIndex, route: &Route, violations: &mu
     let Some(phase) = index.history.get_liveness_phase() else { return };
     let pair_count = route.count_channel_pairs(phase, |channel| {
         !(is_awaiting_operator(index.history)
-            && [(route.talker, true), (route.listener, false)].into_iter().any(
-                |(end, is_talker)| {
-                    has_undelivered_change(index.history, end.record, channel, is_talker)
-                },
-            ))
+            && [route.talker, route.listener].into_iter().any(|end| {
+                has_undelivered_change(index.history, end.record, channel, route.talker.record.user)
+            }))
     });
     if pair_count >= MIN_PAIR_COUNT
         && route.played.last().is_none_or(|frame| frame.played_at < phase.start)

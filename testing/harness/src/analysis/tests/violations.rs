@@ -219,6 +219,37 @@ fn rebooted_relays_excuse_a_silent_route_only_if_its_headset_has_restarted() {
 }
 
 #[test]
+fn a_lost_grant_excuses_a_silent_route_only_while_no_node_holds_it() {
+    use crate::scenario::{DiskMode, Event, EventAction};
+    let count_violations = |user, disk, listener_version| {
+        let mut history = build_silent_history();
+        history.scenario.liveness_s = 2.0;
+        let action = EventAction::KillControl {
+            count: 1,
+            for_s: Some(1.0),
+            disk,
+            first: Default::default(),
+        };
+        history.scenario.events.push(Event { at_s: 1.0, repeat_every_s: None, action });
+        let operation = OperationRecord::SetMember { user, channel: CHANNEL, is_member: true };
+        history.add_change(10..12, operation, acknowledge_version(3));
+        history.apply_view(TALKER, 12, 3);
+        history.apply_view(REMOTE_LISTENER, 12, 3);
+        history.apply_view(LOCAL_LISTENER, 12, listener_version);
+        history.play_frames(REMOTE_LISTENER, 400..FRAME_COUNT);
+        let examples = analyze(&history).violation_examples;
+        examples
+            .iter()
+            .filter(|example| format!("{example:?}").contains("user 2 played none"))
+            .count()
+    };
+    assert_eq!(count_violations(TALKER, DiskMode::Corrupt, 2), 0);
+    assert_eq!(count_violations(TALKER, DiskMode::Corrupt, 3), 1);
+    assert_eq!(count_violations(TALKER, DiskMode::Rebooted, 2), 1);
+    assert_eq!(count_violations(REMOTE_LISTENER, DiskMode::Corrupt, 2), 1);
+}
+
+#[test]
 fn detects_unfinished_change_in_liveness_phase() {
     for outcome in [ChangeOutcome::Unknown, ChangeOutcome::Refused, acknowledge_version(3)] {
         let mut history = build_flawless_history();

@@ -180,8 +180,8 @@ impl Controls {
         now: LocalTime,
         user_name: Option<&str>,
     ) -> anyhow::Result<()> {
-        let senders =
-            get_view(engine)?.iter_talk_channels().filter_map(|slice| slice.id.get_alert_sender());
+        get_view(engine)?;
+        let senders = engine.list_answerable_senders().into_iter();
         let is_named =
             |sender: &UserId| user_name.is_none_or(|name| self.matches_sender(name, *sender));
         let alerts = engine.get_status(now).alerts;
@@ -191,7 +191,8 @@ impl Controls {
         let sender = senders.into_iter().max_by_key(|sender| {
             let is_latest = get_arrival_time(sender)
                 .is_some_and(|time| latest_at - time < ALERT_BATCH_DURATION);
-            let open = alerts.iter().find(|alert| alert.id.user == sender.0);
+            let index = alerts.binary_search_by_key(&sender.0, |alert| alert.id.user);
+            let open = index.ok().map(|index| &alerts[index]);
             let is_last = Some(*sender) == self.directory.last_alert_sender;
             (open.map(|alert| (is_latest, Reverse(alert.age_ms))), is_last)
         });

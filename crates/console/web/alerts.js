@@ -16,6 +16,7 @@ import { createAnswerButton } from "./voice/panel.js";
  * @property {number} user
  * @property {string} user_name
  * @property {string} site
+ * @property {string} [place] The most exact known location.
  * @property {string[]} channels
  * @property {string} raised_at
  * @property {boolean} provisional `raised_at` may still move earlier.
@@ -30,9 +31,21 @@ const TONE_DURATION_S = 0.3;
 /** The ids of acknowledged alerts that this page no longer shows. */
 const dismissedIds = new Set();
 
-/** @param {string} id Acknowledging it includes the sender's earlier alerts. */
-function createAcknowledgeButton(id) {
-  const button = createButton("Acknowledge", () => postJson("/v1/alerts/acknowledge", { id }));
+/** @param {Alert[]} alerts */
+export function dismissAlerts(alerts) {
+  alerts.forEach((alert) => dismissedIds.add(alert.id));
+  publishUpdate("alerts");
+}
+
+/** @type {(alert: Alert) => string} */
+export const getPlace = (alert) => alert.place || alert.site;
+
+/**
+ * @param {string} label
+ * @param {() => unknown} handleClick
+ */
+export function createAcknowledgeButton(label, handleClick) {
+  const button = createButton(label, handleClick);
   // It is the page's first tab stop.
   Object.assign(button, {
     tabIndex: 1,
@@ -55,7 +68,9 @@ export function handleAcknowledgeKey(event) {
   const isShortcut = event.altKey ? event.code === "KeyA" : /^a$/i.test(event.key) && !isTyping;
   if (!isShortcut || event.ctrlKey || event.metaKey) return;
   const scope = document.querySelector("dialog[open]:last-of-type") ?? document;
-  const buttons = [...scope.querySelectorAll(/** @type {"button"} */ (".alert:not(.departed) .acknowledge"))];
+  const buttons = [
+    ...scope.querySelectorAll(/** @type {"button"} */ (".alert:not(.departed) .acknowledge:not([hidden])")),
+  ];
   if (buttons.length === 0) return;
   event.preventDefault();
   buttons[(buttons.findIndex((button) => button === event.target) + 1) % buttons.length].focus();
@@ -66,13 +81,12 @@ export function handleAcknowledgeKey(event) {
  * @param {HTMLElement} row
  */
 export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row) {
-  const { id, user_name, site, acknowledged_by } = alerts[alerts.length - 1];
+  const latest = alerts[alerts.length - 1];
+  const { id, user_name, acknowledged_by } = latest;
   const channels = new Set(alerts.flatMap((alert) => alert.channels));
   Object.assign(row, { className: isOpen ? "banner alert" : "banner", role: isOpen ? "alert" : null });
-  function dismissAlerts() {
-    alerts.forEach((alert) => dismissedIds.add(alert.id));
-    publishUpdate("alerts");
-  }
+  // It includes the sender's earlier alerts.
+  const acknowledgeAlert = () => postJson("/v1/alerts/acknowledge", { id });
   return [
     createElement(
       "strong",
@@ -82,7 +96,7 @@ export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row) 
     createElement(
       "p",
       {},
-      [...channels, site, ""].join(" · "),
+      [...channels, getPlace(latest), ""].join(" · "),
       createTime(alerts[0].raised_at),
       alerts[0].provisional && " or earlier",
       alerts.length > 1 && ` · pressed ${alerts.length} times`,
@@ -90,18 +104,33 @@ export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row) 
     createRow(
       isOpen && createButton("Show on board", () => showOnBoard(user_name), "link"),
       isOpen && mayAcknowledge && createAnswerButton(user_name),
-      isOpen ? mayAcknowledge && createAcknowledgeButton(id) : createButton("Dismiss", dismissAlerts, "link"),
+      isOpen
+        ? mayAcknowledge && createAcknowledgeButton("Acknowledge", acknowledgeAlert)
+        : createButton("Dismiss", () => dismissAlerts(alerts), "link"),
     ),
   ];
 }
 
+/** @type {<Item, Key>(items: Item[], getKey: (item: Item) => Key) => Map<Key, Item[]>} */
+export const groupItems = (items, getKey) => {
+  const groups = new Map();
+  for (const item of items) {
+    const key = getKey(item);
+    if (groups.has(key)) groups.get(key).push(item);
+    else groups.set(key, [item]);
+  }
+  return groups;
+};
+
 /** @returns {Emergency[]} The open ones first. */
 export function listEmergencies() {
-  const openAlerts = listOpenAlerts();
   const shown = store.alerts.filter(({ id }) => !dismissedIds.has(id));
-  return [...new Set([...openAlerts, ...shown].map((alert) => alert.user))].map((userId) => {
+  const [openAlerts, shownAlerts] = [listOpenAlerts(), shown].map((list) =>
+    groupItems(list, ({ user }) => user),
+  );
+  return [...new Set([...openAlerts.keys(), ...shownAlerts.keys()])].map((userId) => {
     const user = store.users.get(userId);
-    const [open, all] = [openAlerts, shown].map((list) => list.filter((alert) => alert.user === userId));
+    const [open, all] = [openAlerts, shownAlerts].map((groups) => groups.get(userId) ?? []);
     // A row names one acknowledgement. Dismissing it shows the previous one.
     const acknowledged = all.filter((alert) => alert.acknowledged_at === all.at(-1)?.acknowledged_at);
     const alerts = (open.length ? open : acknowledged).map((alert) => ({

@@ -1,6 +1,7 @@
 // What needs a dispatcher, on every page. It has a pane of its own, so a new item moves nothing else.
 
-import { createEmergencyContent, listEmergencies } from "./alerts.js";
+import { createEmergencyRow, groupEmergencies, MAX_UNGROUPED_COUNT } from "./alert_groups.js";
+import { listEmergencies } from "./alerts.js";
 import { describeRisk, dismissCrew, listMembersAtRisk } from "./board/risk.js";
 import { createBadge, createButton, createElement, createRow, formatShortTime, formatCount } from "./dom.js";
 import { dialogEvents } from "./forms.js";
@@ -16,6 +17,7 @@ const MAX_MEMBER_COUNT = 3;
 const OMITTED_PROBLEMS = new Set(["changes_refused", "site_unreachable", "schedule_suspended"]);
 
 /** @typedef {import("./store.js").User} User */
+/** @typedef {import("./alert_groups.js").EmergencyRow} EmergencyRow */
 /** @typedef {{key: string, tone: string, text: string, href?: string, channelName?: string, lines?: string[], lostChannelId?: number}} Notice */
 
 /** @type {(user: User) => number} */
@@ -102,15 +104,15 @@ const createNoticeContent = ({ tone, text, href, channelName = "", lines = [], l
  * @param {AbortSignal} signal
  */
 function showEmergenciesInDialogs(signal) {
-  /** @type {LiveList<import("./alerts.js").Emergency>} */
+  /** @type {LiveList<EmergencyRow>} */
   const list = new LiveList(createElement("div", "alerts"), {
     getKey: (item) => item.key,
-    createRow: () => createValueRow(createElement("div", {}), createEmergencyContent),
+    createRow: createEmergencyRow,
   });
   function renderEmergencies() {
     const dialog = document.querySelector("dialog[open]:last-of-type");
     if (dialog && list.element.parentElement !== dialog) dialog.prepend(list.element);
-    list.renderItems(dialog ? listEmergencies().filter(({ isOpen }) => isOpen) : []);
+    list.renderItems(dialog ? groupEmergencies(listEmergencies()).filter(({ isOpen }) => isOpen) : []);
   }
   dialogEvents.addEventListener("change", renderEmergencies, { signal });
   subscribeTo("alerts", renderEmergencies, signal);
@@ -121,14 +123,14 @@ function showEmergenciesInDialogs(signal) {
  * @param {AbortSignal} signal
  */
 export function createAttentionPane(connectionBanner, signal) {
-  /** @type {LiveList<Notice | import("./alerts.js").Emergency>} */
+  /** @type {LiveList<Notice | EmergencyRow>} */
   const list = new LiveList(createElement("div", "alerts"), {
     getKey: (item) => item.key,
-    createRow: () =>
-      createValueRow(createElement("div", {}), (item, row) =>
-        "alerts" in item ? createEmergencyContent(item, row) : createNoticeContent(item, row),
-      ),
-    isUrgent: (item) => "alerts" in item && item.isOpen,
+    createRow: (item) =>
+      "isOpen" in item
+        ? createEmergencyRow(item)
+        : /** @type {any} */ (createValueRow(createElement("div", {}), createNoticeContent)),
+    isUrgent: (item) => "isOpen" in item && item.isOpen,
   });
   // The counts stay in view when the rows overflow the pane.
   const heading = createValueRow(createElement("div", "pane-heading"), (/** @type {string[][]} */ badges) => [
@@ -151,14 +153,16 @@ export function createAttentionPane(connectionBanner, signal) {
     ];
     const emergencies = listEmergencies();
     const open = emergencies.filter(({ isOpen }) => isOpen);
+    const rows = groupEmergencies(emergencies);
     list.renderItems([
-      ...open,
+      ...rows.filter(({ isOpen }) => isOpen),
       ...crews.slice(0, MAX_LINK_COUNT),
       ...links,
       ...crews.slice(MAX_LINK_COUNT),
-      ...emergencies.slice(open.length),
+      ...rows.filter(({ isOpen }) => !isOpen),
     ]);
-    if (open.length > openCount) pane.scrollTo(0, 0);
+    // In a mass emergency, each new one would interrupt the dispatcher's scrolling.
+    if (open.length > openCount && openCount <= MAX_UNGROUPED_COUNT) pane.scrollTo(0, 0);
     openCount = open.length;
     document.body.classList.toggle("emergency", openCount > 0);
     const groups = {

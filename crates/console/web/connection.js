@@ -1,5 +1,6 @@
 // States how far the page can be trusted: in the header, in a banner, and in the tab's title.
 
+import { MAX_UNGROUPED_COUNT } from "./alert_groups.js";
 import { moveSession } from "./api.js";
 import { createButton, createElement, createRow } from "./dom.js";
 import { createValueRow } from "./live_list.js";
@@ -58,7 +59,8 @@ export function createConnectionState(signal) {
     const [label, kind, text] = describeConnection();
     const names = [...new Set(listOpenAlerts().map((alert) => alert.user_name))];
     const warning = findAlarm()?.title ?? (text && label);
-    document.title = names.length ? `EMERGENCY: ${names.join(", ")}` : `${warning && `${warning}: `}Quayvox`;
+    const senders = names.length > MAX_UNGROUPED_COUNT ? `${names.length} people` : names.join(", ");
+    document.title = names.length ? `EMERGENCY: ${senders}` : `${warning && `${warning}: `}Quayvox`;
     const title = `Control node: ${store.status?.node ?? "none"}`;
     Object.assign(indicator, { textContent: label, className: `badge ${kind}`, title });
     Object.assign(banner.element, { hidden: !text, className: `banner ${kind}` });

@@ -127,6 +127,17 @@ function removeUser(id) {
   store.users.delete(id);
 }
 
+/**
+ * Returns `store.alerts` with the changes of a message, oldest first.
+ * @param {{changed_alerts?: typeof store.alerts, removed_alerts?: string[]}} message
+ */
+function mergeAlerts({ changed_alerts = [], removed_alerts = [] }) {
+  if (changed_alerts.length + removed_alerts.length === 0) return store.alerts;
+  const alerts = new Map([...store.alerts, ...changed_alerts].map((alert) => [alert.id, alert]));
+  removed_alerts.forEach((id) => alerts.delete(id));
+  return [...alerts.values()].sort((left, right) => Date.parse(left.raised_at) - Date.parse(right.raised_at));
+}
+
 /** @param {any} message A `BoardMessage` of the OpenAPI document. */
 export function applyMessage(message) {
   const isFirst = !store.isLive;
@@ -136,7 +147,7 @@ export function applyMessage(message) {
     [store.presence, store.faultTimes, unassigned.members].forEach((table) => table.clear());
     Object.assign(store, { users: new Map(), channels: new Map(), alerts: [] });
   }
-  const { version, sites = store.sites, alerts = store.alerts, status = store.status } = message;
+  const { version, sites = store.sites, alerts = mergeAlerts(message), status = store.status } = message;
   const hasRouteChange = isFirst || version !== store.version || message.users;
   const isNewLineage = store.status && store.status.lineage !== status.lineage;
   Object.assign(store, { isLive: true, version, sites, alerts, status });
@@ -201,6 +212,6 @@ export function applyMessage(message) {
   if (isNewLineage) publishUpdate("lineage");
   if (hasRouteChange) publishUpdate("routes");
   if (message.presence || message.offline_users || message.browser_channels) publishUpdate("presence");
-  if (isFirst || message.alerts) publishUpdate("alerts");
+  if (isFirst || message.alerts || message.changed_alerts || message.removed_alerts) publishUpdate("alerts");
   if (isFirst || message.status) publishUpdate("status");
 }

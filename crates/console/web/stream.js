@@ -100,7 +100,9 @@ async function readStream(origin) {
     if (candidate) controller.abort();
   }, PROBE_INTERVAL_MS);
   try {
-    const response = await sendRequest(`${origin}/v1/board`, { signal: controller.signal });
+    const response = await sendRequest(`${origin}/v1/board?alert_changes=true`, {
+      signal: controller.signal,
+    });
     server.origin = origin;
     const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
     let partialLine = "";

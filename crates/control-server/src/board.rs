@@ -1,13 +1,15 @@
 //! The live board's stream. Each increment is computed and serialized once, for all subscribers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::Stream;
-use quayvox_api::types::{Alert, BoardMessage, ChannelRow, PresenceRow, UserRow, UserRowDetails};
+use quayvox_api::types::{
+    Alert, BoardMessage, BoardQuery, ChannelRow, PresenceRow, UserRow, UserRowDetails,
+};
 use quayvox_routing::{Channel, ChannelId, Snapshot, User, UserId, UserKind};
 use tokio::sync::broadcast;
 use tokio::task::block_in_place;
@@ -37,10 +39,35 @@ impl Board {
 
 struct Frame {
     state: Arc<NodeState>,
-    /// The difference from the previous frame; empty if there is none.
+    /// The difference from the previous frame, with `changed_alerts`; empty if there is none.
     increment: Bytes,
+    /// If an alert has changed: the increment without alerts, and its line with all of them.
+    alert_increment: Option<(BoardMessage, OnceLock<Bytes>)>,
     /// Built if a subscriber starts at this frame.
     snapshot: OnceLock<Bytes>,
+}
+
+impl Frame {
+    fn new(state: Arc<NodeState>, message: Option<BoardMessage>) -> Self {
+        let increment = message.as_ref().map(encode_line).unwrap_or_default();
+        let alert_increment = message
+            .filter(|message| message.changed_alerts.len() + message.removed_alerts.len() > 0)
+            .map(|mut message| {
+                (message.changed_alerts, message.removed_alerts) = Default::default();
+                (message, OnceLock::new())
+            });
+        Self { state, increment, alert_increment, snapshot: OnceLock::new() }
+    }
+
+    fn get_increment(&self, has_alert_changes: bool) -> Bytes {
+        let Some((message, line)) = self.alert_increment.as_ref().filter(|_| !has_alert_changes)
+        else {
+            return self.increment.clone();
+        };
+        let alerts = || Some(self.state.list_alerts());
+        let encode = || encode_line(&BoardMessage { alerts: alerts(), ..message.clone() });
+        block_in_place(|| line.get_or_init(encode).clone())
+    }
 }
 
 /// What a frame shows.
@@ -70,11 +97,21 @@ impl Contents {
         let mut message = BoardMessage {
             version: snapshot.revision.version,
             sites: affected.topology.then(|| sites.collect()),
-            alerts: self.alerts.clone().filter(|_| self.alerts != previous.alerts),
             browser_channels: (self.browser_channels != previous.browser_channels)
                 .then(|| self.browser_channels.clone()),
             ..BoardMessage::default()
         };
+        match self.alerts.as_ref().zip(previous.alerts.as_ref()) {
+            None => message.alerts = self.alerts.clone(),
+            Some((alerts, old_alerts)) if alerts == old_alerts => {}
+            Some((alerts, old_alerts)) => {
+                let mut old: HashMap<_, _> =
+                    old_alerts.iter().map(|alert| (&alert.id, alert)).collect();
+                let changed = alerts.iter().filter(|alert| old.remove(&alert.id) != Some(*alert));
+                message.changed_alerts = changed.cloned().collect();
+                message.removed_alerts = old.into_keys().cloned().collect();
+            }
+        }
         for id in affected.channels.into_iter().filter(|id| !id.is_call()) {
             let row = snapshot.channels.get(&id).map(build_channel_row);
             match row {
@@ -183,17 +220,16 @@ pub async fn publish_frames(server: Arc<Server>) {
             continue;
         }
         let state = server.control.get_state();
-        let increment = block_in_place(|| {
+        let mut build_increment = || {
             let old = previous.replace(Contents::from_state(&state))?;
             let mut message = previous.as_ref()?.build_message(&old);
             message.status = (frame_index % FRAMES_PER_STATUS == 0).then(|| state.build_status());
             message.lost_users = message.status.is_some().then(|| collect_lost_users(&state));
             let unchanged =
                 BoardMessage { version: old.snapshot.revision.version, ..Default::default() };
-            (message != unchanged).then(|| encode_line(&message))
-        });
-        let frame =
-            Frame { state, increment: increment.unwrap_or_default(), snapshot: OnceLock::new() };
+            (message != unchanged).then_some(message)
+        };
+        let frame = block_in_place(|| Frame::new(state.clone(), build_increment()));
         // The last subscriber may have just left.
         let _ = server.board.0.send(Arc::new(frame));
     }
@@ -203,12 +239,13 @@ pub async fn publish_frames(server: Arc<Server>) {
 /// when the node shuts down, and at a restore, which reassigns ids.
 pub fn open_stream(
     caller: Caller,
+    BoardQuery { alert_changes }: BoardQuery,
     connection: ConnectionCloser,
 ) -> impl Stream<Item = Result<Bytes, Infallible>> {
     let frames = caller.server.board.0.subscribe();
     connection.close_if_stalled(futures_util::stream::unfold(
         (caller, frames, None),
-        |(caller, mut frames, sent_lineage)| async move {
+        move |(caller, mut frames, sent_lineage)| async move {
             loop {
                 let frame = frames.recv().await.ok()?;
                 let state = &frame.state;
@@ -226,7 +263,7 @@ pub fn open_stream(
                 let line = match sent_lineage {
                     None => block_in_place(|| frame.snapshot.get_or_init(encode_snapshot).clone()),
                     Some(sent_lineage) => {
-                        (sent_lineage == lineage).then(|| frame.increment.clone())?
+                        (sent_lineage == lineage).then(|| frame.get_increment(alert_changes))?
                     }
                 };
                 if !line.is_empty() {

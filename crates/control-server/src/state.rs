@@ -1,5 +1,6 @@
 //! Everything that a control node knows at one instant, and its summary as a status.
 
+mod alert_places;
 mod certificate_problems;
 mod emergency_problems;
 mod problems;

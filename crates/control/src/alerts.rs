@@ -36,6 +36,19 @@ impl UnloggedAlerts {
         records.max_by_key(|record| record.alert.get_progress())
     }
 
+    /// Returns the ids of `record` and of its sender's earlier open alerts.
+    pub fn collect_covered_ids(&self, log: &AlertLog, record: &AlertRecord) -> Vec<AlertId> {
+        let id = record.alert.id;
+        let offered = self.offered.range(AlertId::get_sender_range(id.user)).map(|(id, _)| *id);
+        let earlier = log.iter_open_ids(id.user).chain(offered).filter(|other| {
+            self.find_record(log, *other).is_some_and(|earlier| {
+                earlier.alert.is_open()
+                    && (earlier.raised_at_ms, *other) < (record.raised_at_ms, id)
+            })
+        });
+        earlier.chain([id]).collect()
+    }
+
     /// Returns the open alerts, and those that were acknowledged after `since_ms`; oldest first.
     pub fn collect_records<'a>(&'a self, log: &'a AlertLog, since_ms: i64) -> Vec<&'a AlertRecord> {
         let is_recent = |record: &&AlertRecord| {

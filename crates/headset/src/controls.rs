@@ -240,6 +240,8 @@ impl Headset {
     /// acknowledgement. Only `sender` and the alerted dispatchers may.
     pub fn answer_emergency(&mut self, now: LocalTime, sender: UserId) -> Result<(), TalkError> {
         let channel = ChannelId::from_alert_sender(sender);
+        self.alert_channels.requested_sender = Some(sender);
+        self.update_routes(now);
         let view = self.get_routes().ok_or(TalkError::NoView)?;
         let error = if view.user.muted { TalkError::Muted } else { TalkError::NoSpeakRight };
         view.get_talk_route(channel).ok_or(error)?;

@@ -9,6 +9,7 @@ mod datagrams;
 mod device_lock;
 mod device_reports;
 mod emergency_alarms;
+mod emergency_voice;
 mod engine;
 mod event;
 mod instance;

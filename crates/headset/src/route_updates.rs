@@ -116,8 +116,7 @@ impl Headset {
             remove_all_routes(&mut routes);
         } else {
             remove_call(&mut routes, self.find_hidden_call());
-            self.alert_channels
-                .extend_view(&mut routes, |sender| self.emergencies.carries_voice(sender));
+            self.add_alert_channels(&mut routes);
             self.views.talker_names.extend_view(&mut routes);
         }
         let settings = self.lock.pending_settings.take_if(|_| wearer.is_some());
@@ -149,6 +148,7 @@ impl Headset {
         }
         self.update_call(now, &routes);
         self.report_lock(view);
+        self.report_answered_sender();
         self.report_selection(view);
         self.send_requests(now);
         // An emergency during the sign-in has not reached the new holder's crew.
@@ -298,6 +298,7 @@ impl Headset {
     pub(crate) fn divert_talk(&mut self, diversion: Option<Diversion>) {
         let (transmitter, mut context) = self.borrow_transmitter();
         transmitter.set_diversion(diversion, &mut context);
+        self.report_answered_sender();
     }
 
     /// Leaves the call at once, and asks the control group to end it.

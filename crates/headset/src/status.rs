@@ -36,7 +36,7 @@ pub struct Status {
     pub alarms: Vec<Cue>,
     /// The members for whom `Cue::MemberDropped` sounds.
     pub lost_members: Vec<(ChannelId, UserId)>,
-    /// The emergency alerts that no dispatcher has acknowledged.
+    /// The emergency alerts that no dispatcher has acknowledged: the newest of each sender, by sender id.
     pub alerts: Vec<Alert>,
     pub call: Option<CallStatus>,
     /// See `Headset::is_signed_out`.

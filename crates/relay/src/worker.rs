@@ -82,6 +82,15 @@ pub(crate) enum Instruction {
         index: u32,
         channels: ChannelList,
     },
+    SetSessionAlertChannel {
+        index: u32,
+        channel: ChannelId,
+        is_listening: bool,
+    },
+    SetAnsweredSender {
+        index: u32,
+        sender: Option<UserId>,
+    },
     /// `body` is that of a `Record::View`, and replaces the session's earlier one.
     QueueViewUpdate {
         index: u32,

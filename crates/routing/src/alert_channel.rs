@@ -1,8 +1,10 @@
 //! The implicit channel of an emergency. Relays derive it from the alerts that they hold, so it needs
 //! no control majority. See `journal/emergency-voice.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
+
+use imbl::ordmap::{DiffItem, OrdMap};
 
 use crate::records::SliceRecord;
 use crate::*;
@@ -26,10 +28,10 @@ impl ChannelId {
 }
 
 impl Snapshot {
-    /// Adds the alert channel of `sender`, on which `sender` and the dispatchers among `members`
+    /// Returns the alert channel of `sender`, on which `sender` and the dispatchers among `members`
     /// speak. It is recorded if any channel of `sender` is, and outlasts the removal of `sender`.
-    /// Like `override_rights`, it makes the snapshot fit only for forwarding.
-    pub fn add_alert_channel(&mut self, sender: UserId, members: &BTreeSet<UserId>) {
+    /// A snapshot that has it is fit only for forwarding, and no `User::channels` lists it.
+    pub fn build_alert_channel(&self, sender: UserId, members: &BTreeSet<UserId>) -> Channel {
         let (id, user) = (ChannelId::from_alert_sender(sender), self.users.get(&sender));
         let name =
             format!("emergency of {}", user.map_or("a removed user", |user| &user.name)).into();
@@ -38,9 +40,7 @@ impl Snapshot {
         let mut slice =
             ChannelSlice { id, name, priority: true, recorded, ..ChannelSlice::default() };
         let mut listeners = imbl::OrdSet::new();
-        for member in members {
-            let Some(user) = self.users.get_mut(member).map(Arc::make_mut) else { continue };
-            user.channels.insert(user.channels.partition_point(|other| *other < id), id);
+        for user in members.iter().filter_map(|member| self.users.get(member)) {
             listeners.insert(user.id);
             if user.id == sender || user.dispatcher {
                 let SpeakRight { speak_since, muted, .. } = user.get_radio_check_right();
@@ -48,13 +48,50 @@ impl Snapshot {
                 slice.speakers.insert(user.id, Speaker { name, right_id, speak_since, muted });
             }
         }
-        self.channels.insert(id, Arc::new(Channel { slice: slice.into(), site: None, listeners }));
+        Channel { slice: slice.into(), site: None, listeners }
+    }
+}
+
+/// One user's alert channels. A dispatcher can have thousands, so a clone shares its structure.
+#[derive(Clone, Debug, Default)]
+pub struct AlertSlices(OrdMap<ChannelId, Arc<ChannelSlice>>);
+
+impl AlertSlices {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
-    pub fn collect_alert_channels(&self, user: &User) -> AlertChannels {
-        let ids = user.channels.iter().filter(|id| id.is_alert());
-        let slices = ids.map(|id| (*id, self.channels[id].slice.clone())).collect();
-        AlertChannels { revision: self.revision, slices }
+    pub fn get_slice(&self, id: ChannelId) -> Option<&Arc<ChannelSlice>> {
+        self.0.get(&id)
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = ChannelId> {
+        self.0.keys().copied()
+    }
+
+    /// `None` removes the channel. Returns whether anything has changed.
+    pub fn set_slice(&mut self, id: ChannelId, slice: Option<&Arc<ChannelSlice>>) -> bool {
+        let has_changed = self.get_slice(id) != slice;
+        match slice {
+            _ if !has_changed => {}
+            Some(slice) => drop(self.0.insert(id, slice.clone())),
+            None => drop(self.0.remove(&id)),
+        }
+        has_changed
+    }
+
+    /// Yields each channel that differs from `base`, with its slice unless it has been removed.
+    /// It skips the parts that the two share.
+    pub fn iter_changes<'a>(
+        &'a self,
+        base: &'a Self,
+    ) -> impl Iterator<Item = (ChannelId, Option<&'a Arc<ChannelSlice>>)> {
+        base.0.diff(&self.0).map(|item| match item {
+            DiffItem::Add(id, slice) | DiffItem::Update { new: (id, slice), .. } => {
+                (*id, Some(slice))
+            }
+            DiffItem::Remove(id, _) => (*id, None),
+        })
     }
 }
 
@@ -62,7 +99,7 @@ impl Snapshot {
 #[derive(Clone, Debug, Default)]
 pub struct AlertChannels {
     pub revision: Revision,
-    pub slices: BTreeMap<ChannelId, Arc<ChannelSlice>>,
+    pub slices: AlertSlices,
 }
 
 /// The difference from the previous `AlertChannels` on the same connection.
@@ -80,25 +117,27 @@ pub struct AlertChannelUpdate {
 
 impl AlertChannels {
     pub fn diff(&self, base: &Self) -> AlertChannelUpdate {
-        let changed =
-            self.slices.values().filter(|slice| base.slices.get(&slice.id) != Some(slice));
-        let removed = base.slices.keys().filter(|id| !self.slices.contains_key(id));
-        AlertChannelUpdate {
+        let mut update = AlertChannelUpdate {
             lineage: self.revision.lineage.0,
             version: self.revision.version.0,
-            changed_slices: changed.map(|slice| SliceRecord::new(slice, None)).collect(),
-            removed_channels: removed.map(|id| id.0).collect(),
+            ..AlertChannelUpdate::default()
+        };
+        for (id, slice) in self.slices.iter_changes(&base.slices) {
+            match slice {
+                Some(slice) => update.changed_slices.push(SliceRecord::new(slice, None)),
+                None => update.removed_channels.push(id.0),
+            }
         }
+        update
     }
 
     pub fn apply_update(&mut self, update: &AlertChannelUpdate) {
         self.revision = Revision::new(update.lineage, update.version);
         for id in &update.removed_channels {
-            self.slices.remove(&ChannelId(*id));
+            self.slices.0.remove(&ChannelId(*id));
         }
         let slices = update.changed_slices.iter().map(|record| record.apply_to(None));
-        self.slices.extend(
-            slices.filter(|slice| slice.id.is_alert()).map(|slice| (slice.id, slice.into())),
-        );
+        let slices = slices.filter(|slice| slice.id.is_alert());
+        self.slices.0.extend(slices.map(|slice| (slice.id, Arc::new(slice))));
     }
 }

@@ -36,7 +36,7 @@ mod view_summary;
 
 pub use active_relays::MIN_ACTIVE_RELAY_COUNT;
 pub use addresses::AddressError;
-pub use alert_channel::{AlertChannelUpdate, AlertChannels};
+pub use alert_channel::{AlertChannelUpdate, AlertChannels, AlertSlices};
 pub use content::{ContentHash, HashedSnapshot};
 pub use delta::{Applied, AppliedBatch, ApplyDeltaError, Delta};
 pub use description::{describe_operation, summarize_operations};

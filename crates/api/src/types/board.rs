@@ -96,9 +96,15 @@ pub struct BoardMessage {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<Vec<u32>>>)]
     pub browser_channels: Option<Vec<(UserId, ChannelId)>>,
-    /// All current alerts.
+    /// All current alerts. With `alert_changes=true`, only the first message has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alerts: Option<Vec<Alert>>,
+    /// With `alert_changes=true`: the new and the changed alerts.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub changed_alerts: Vec<Alert>,
+    /// With `alert_changes=true`: the ids of the alerts that are no longer current.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub removed_alerts: Vec<String>,
     /// Sent once a second, so it is also the stream's heartbeat.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub status: Option<ClusterStatus>,
@@ -111,6 +117,10 @@ pub struct Alert {
     pub user_name: String,
     /// Where the headset is.
     pub site: String,
+    /// The most exact known location: the site and, while the alert is open, the access point that the
+    /// headset reported last. Alerts with equal values form a group.
+    #[serde(default)]
+    pub place: String,
     /// The sender's channels at the press. An alert that release 0.2.0 logged has the current ones
     /// while it is open, and then none.
     pub channels: Vec<String>,
@@ -137,8 +147,23 @@ pub struct AlertQuery {
     pub since: Option<Timestamp>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct BoardQuery {
+    /// Sends only the alerts that change, instead of all of them whenever one does.
+    #[serde(default)]
+    pub alert_changes: bool,
+}
+
+/// It has either `id` or `ids`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AlertRequest {
-    pub id: String,
+    /// The response has all current alerts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    /// A group, of which none is acknowledged if one is unknown or forbidden. The response has only
+    /// its alerts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ids: Option<Vec<String>>,
 }

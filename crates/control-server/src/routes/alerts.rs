@@ -1,16 +1,19 @@
 //! Emergency alerts. Neither endpoint needs a majority.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jiff::Timestamp;
 use quayvox_api::types::*;
 use quayvox_control::AlertRecord;
-use quayvox_routing::{SiteId, UserId};
+use quayvox_protocol::access::AlertId;
+use quayvox_routing::UserId;
 
 use super::prelude::*;
 use crate::handle::Input;
 
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1200);
+const MAX_GROUP_SIZE: usize = 25_000;
 const DEFAULT_LIST_WINDOW: Duration = Duration::from_mins(10);
 /// Exceeds the time after which a restarted relay adds its downtime to an alert's age.
 const CORRECTION_WINDOW_MS: i64 = 30_000;
@@ -26,18 +29,22 @@ pub(super) fn collect_records(state: &NodeState, since: Option<Timestamp>) -> Ve
 
 /// Returns the alerts that are open, or were acknowledged after `since`; oldest first.
 pub fn collect_alerts(state: &NodeState, since: Option<Timestamp>) -> Vec<Alert> {
+    describe_records(state, collect_records(state, since))
+}
+
+fn describe_records(state: &NodeState, records: Vec<&AlertRecord>) -> Vec<Alert> {
     let convert_time = |time_ms| Timestamp::from_millisecond(time_ms).unwrap_or_default();
     let settled_before_ms = state.clock.get_time().as_millisecond() - CORRECTION_WINDOW_MS;
     let describe_record = |record: &AlertRecord| {
         let (alert, user) = (&record.alert, UserId(record.alert.id.user));
         let sender = state.snapshot.users.get(&user).filter(|_| alert.is_open());
         let channels = sender.into_iter().flat_map(|user| state.snapshot.iter_user_channels(user));
-        let session = state.soft.iter_sessions(user).next().filter(|_| alert.is_open());
         Alert {
             id: alert.id.to_string(),
             user,
             user_name: alert.user_name.clone(),
-            site: state.get_site_name(session.map_or(SiteId(alert.site), |session| session.site)),
+            site: state.get_site_name(state.find_alert_site(alert)),
+            place: state.describe_alert_place(alert),
             channels: match &record.channels {
                 Some(stored) => stored.names.clone(),
                 None => channels.map(|channel| channel.name.to_string()).collect(),
@@ -52,7 +59,11 @@ pub fn collect_alerts(state: &NodeState, since: Option<Timestamp>) -> Vec<Alert>
                     .is_none_or(|time_ms| time_ms > settled_before_ms),
         }
     };
-    collect_records(state, since).into_iter().map(describe_record).collect()
+    records.into_iter().map(describe_record).collect()
+}
+
+fn find_record(state: &NodeState, id: AlertId) -> Option<&AlertRecord> {
+    state.unlogged_alerts.find_record(&state.alerts, id)
 }
 
 /// List open and recently acknowledged emergency alerts
@@ -71,19 +82,15 @@ async fn list_alerts(caller: Caller, Query(query): Query<AlertQuery>) -> JsonRes
     Ok(Json(collect_alerts(&state, query.since)))
 }
 
-/// Acknowledge an alert, and its sender's earlier ones
-#[utoipa::path(post, path = "/v1/alerts/acknowledge", request_body = AlertRequest,
-    responses((status = OK, description = "A relay or the audit log has it", body = Vec<Alert>)))]
-async fn acknowledge_alert(
-    caller: Dispatcher,
-    Json(AlertRequest { id }): Json<AlertRequest>,
-) -> JsonResult<Vec<Alert>> {
-    let (state, control) = (caller.get_state(), &caller.server.control);
-    let records = collect_records(&state, None);
-    let index = records.iter().position(|record| record.alert.id.to_string() == id);
-    let index = index.ok_or_else(|| HttpError::not_found("alert", &id))?;
-    let alert = &records[index].alert;
-    let sender = UserId(alert.id.user);
+/// Returns the alerts that an acknowledgement of `id` covers, if `caller` may make it.
+fn authorize_acknowledgement(
+    caller: &Caller,
+    state: &NodeState,
+    id: &str,
+) -> HttpResult<Vec<AlertId>> {
+    let record = id.parse().ok().and_then(|id| find_record(state, id));
+    let record = record.ok_or_else(|| HttpError::not_found("alert", id))?;
+    let (alert, sender) = (&record.alert, UserId(record.alert.id.user));
     let home_site = state.snapshot.users.get(&sender).and_then(|user| user.site);
     let current_sites = state.soft.iter_sessions(sender).map(|session| session.site);
     if !current_sites
@@ -94,19 +101,51 @@ async fn acknowledge_alert(
         let message = format!("{:?} is outside the sites of {:?}", alert.user_name, caller.actor);
         return Err(HttpError::new(ErrorCode::Forbidden, message));
     }
-    let ids = records[..=index].iter().map(|record| record.alert.id);
-    let ids: Vec<_> = ids.filter(|id| id.user == sender.0).collect();
+    Ok(state.unlogged_alerts.collect_covered_ids(&state.alerts, record))
+}
+
+/// Acknowledge an alert or a group of alerts, and their senders' earlier ones
+#[utoipa::path(post, path = "/v1/alerts/acknowledge", request_body = AlertRequest,
+    responses((status = OK, description = "A relay or the audit log has it", body = Vec<Alert>)))]
+async fn acknowledge_alert(
+    caller: Dispatcher,
+    Json(request): Json<AlertRequest>,
+) -> JsonResult<Vec<Alert>> {
+    let (state, control) = (caller.get_state(), &caller.server.control);
+    let requested_ids = match &request {
+        AlertRequest { id: Some(id), ids: None } => std::slice::from_ref(id),
+        AlertRequest { id: None, ids: Some(ids) } if (1..=MAX_GROUP_SIZE).contains(&ids.len()) => {
+            ids
+        }
+        AlertRequest { id: None, ids: Some(ids) } => {
+            let message = format!("ids must have 1..={MAX_GROUP_SIZE} items, got {}", ids.len());
+            return Err(HttpError::invalid(message));
+        }
+        _ => return Err(HttpError::invalid("the request must have either id or ids")),
+    };
+    let mut ids = BTreeSet::new();
+    for id in requested_ids {
+        ids.extend(authorize_acknowledgement(&caller, &state, id)?);
+    }
     for &id in &ids {
         let dispatcher_name = caller.permissions.name.clone();
         control.send_input(Input::AcknowledgeAlert { id, dispatcher_name });
     }
+    let mut unconfirmed = ids.iter().peekable();
     let is_confirmed = |state: &NodeState| {
-        let mut records =
-            ids.iter().map(|id| state.unlogged_alerts.find_record(&state.alerts, *id));
-        records.all(|record| record.is_some_and(|record| !record.alert.is_open()))
+        let is_acknowledged =
+            |id: &&AlertId| find_record(state, **id).is_some_and(|record| !record.alert.is_open());
+        while unconfirmed.next_if(is_acknowledged).is_some() {}
+        unconfirmed.peek().is_none()
     };
     tokio::time::timeout(ACKNOWLEDGEMENT_TIMEOUT, control.wait_until(is_confirmed)).await.map_err(
         |_| HttpError::new(ErrorCode::Unknown, "no relay confirmed the acknowledgement; try again"),
     )?;
-    Ok(Json(caller.get_state().list_alerts()))
+    let state = caller.get_state();
+    if request.id.is_some() {
+        return Ok(Json(state.list_alerts()));
+    }
+    let mut records = Vec::from_iter(ids.into_iter().filter_map(|id| find_record(&state, id)));
+    records.sort_by_key(|record| record.raised_at_ms);
+    Ok(Json(describe_records(&state, records)))
 }

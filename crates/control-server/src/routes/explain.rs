@@ -1,6 +1,7 @@
 //! Why one user does or did not hear another.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use jiff::Timestamp;
 use quayvox_api::types::{ExplainQuery, Explanation};
@@ -106,7 +107,11 @@ fn add_alert_channels(state: &NodeState, snapshot: &Snapshot, time: Option<Times
     }
     let mut extended = snapshot.clone();
     for (sender, members) in audiences {
-        extended.add_alert_channel(sender, &members);
+        let channel = snapshot.build_alert_channel(sender, &members);
+        for id in &channel.listeners {
+            Arc::make_mut(&mut extended.users[id]).channels.push(channel.id);
+        }
+        extended.channels.insert(channel.id, channel.into());
     }
     extended
 }

@@ -84,12 +84,13 @@ async fn get_quality(caller: Caller, Query(query): Query<QualityQuery>) -> JsonR
 }
 
 /// Stream the live board: one snapshot, then increments, one JSON object per line
-#[utoipa::path(get, path = "/v1/board",
+#[utoipa::path(get, path = "/v1/board", params(BoardQuery),
     responses((status = OK, content_type = "application/x-ndjson", body = BoardMessage)))]
 async fn stream_board(
     caller: Caller,
+    Query(query): Query<BoardQuery>,
     Extension(connection): Extension<ConnectionCloser>,
 ) -> Response {
-    let body = axum::body::Body::from_stream(crate::board::open_stream(caller, connection));
+    let body = axum::body::Body::from_stream(crate::board::open_stream(caller, query, connection));
     ([(CONTENT_TYPE, "application/x-ndjson")], body).into_response()
 }

@@ -25,6 +25,9 @@ pub struct Sighting {
     /// See `DeviceDetails::selected_channel`.
     #[serde(default)]
     pub selected_channel: Option<ChannelId>,
+    /// The access point at `site` in the headset's latest statistics.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bssid: Option<u64>,
 }
 
 /// By the user of the certificate. It also holds personal headsets, because a report can precede
@@ -47,6 +50,10 @@ impl Sightings {
     /// `report` is of a headset that its relay hears.
     pub(super) fn record_report(&mut self, time: Timestamp, report: &SessionReport) {
         let sighting = self.0.entry(UserId(report.user)).or_default();
+        sighting.bssid = match &report.statistics {
+            Some(statistics) => statistics.access_point.map(|access_point| access_point.bssid),
+            None => sighting.bssid.filter(|_| sighting.site == SiteId(report.site)),
+        };
         (sighting.time, sighting.site) = (time, SiteId(report.site));
         if let Some(details) = report.device_details {
             sighting.battery_percent = details.battery_percent.filter(|percent| *percent <= 100);

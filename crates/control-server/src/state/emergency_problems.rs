@@ -28,8 +28,7 @@ pub(super) fn check_emergencies(state: &NodeState, problems: &mut Vec<Problem>) 
     let mut senders = BTreeMap::<_, BTreeSet<_>>::new();
     for record in records {
         let alert = &record.alert;
-        let session = state.soft.iter_sessions(UserId(alert.id.user)).next();
-        let site = session.map_or(SiteId(alert.site), |session| session.site);
+        let site = state.find_alert_site(alert);
         let is_heard = heard_senders.contains(&alert.id.user)
             || has_listener(state, alert, site, &dispatchers);
         let kind = if !is_heard {

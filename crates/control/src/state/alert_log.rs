@@ -116,6 +116,11 @@ impl AlertLog {
         self.records.get(&id).map(Arc::as_ref)
     }
 
+    /// Yields the open alerts of `user`.
+    pub fn iter_open_ids(&self, user: u32) -> impl Iterator<Item = AlertId> {
+        self.open_ids.range(AlertId::get_sender_range(user)).copied()
+    }
+
     /// Yields the closed alerts, oldest first, and then the open ones.
     pub fn iter_records(&self) -> impl Iterator<Item = &AlertRecord> {
         self.iter_records_since(i64::MIN)

@@ -20,7 +20,8 @@ const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_PRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Exceeds the time for which a relay waits for the routes that give the crew.
 const UNHEARD_TIMEOUT: Duration = Duration::from_millis(700);
-const ENDED_HISTORY_LENGTH: usize = 1024;
+/// Exceeds the alerts of a mass emergency, whose acknowledgements one relay may deliver late.
+const ENDED_HISTORY_LENGTH: usize = 32_768;
 const STORED_ENDED_COUNT: usize = 64;
 
 /// An alert that this user raised or acknowledged, until the audit log has closed it.
@@ -58,6 +59,11 @@ impl Entry {
         }
     }
 
+    fn schedule_offer(&mut self, time: LocalTime, queue: &mut BTreeSet<(LocalTime, AlertId)>) {
+        queue.remove(&(std::mem::replace(&mut self.offer_at, time), self.alert.id));
+        queue.insert((time, self.alert.id));
+    }
+
     fn is_stored(&self, user: UserId) -> bool {
         self.is_acknowledging || self.is_own || self.alert.id.user == user.0
     }
@@ -66,15 +72,23 @@ impl Entry {
 pub(crate) struct Emergencies {
     user: UserId,
     entries: BTreeMap<AlertId, Entry>,
+    /// The `offer_at` of each entry.
+    offer_queue: BTreeSet<(LocalTime, AlertId)>,
+    /// The entries that were raised or acknowledged on this headset.
+    local_ids: BTreeSet<AlertId>,
     /// The own alert that has not been offered yet, so that no acknowledgement can precede a press.
     deferred_id: Option<AlertId>,
     next_press_at: LocalTime,
     /// Newest first.
-    ended_ids: VecDeque<AlertId>,
+    ended_history: VecDeque<AlertId>,
+    /// The ids of `ended_history`.
+    ended_ids: BTreeSet<AlertId>,
     /// Those of `ended_ids` whose voice deadline was lost to a restart or a new holder.
     restorable_ids: BTreeSet<AlertId>,
     /// When the voice of each sender's acknowledged alerts ends.
     voice_deadlines: BTreeMap<UserId, LocalTime>,
+    /// `voice_deadlines`, by time.
+    voice_queue: BTreeSet<(LocalTime, UserId)>,
     next_offer_at: Option<LocalTime>,
     /// Set while the user has an open alert that reaches no other headset.
     unheard_since: Option<LocalTime>,
@@ -92,11 +106,15 @@ impl Emergencies {
         Self {
             user,
             entries: entries.collect(),
+            offer_queue: stored.iter().map(|stored| (now, stored.alert.id)).collect(),
+            local_ids: stored.iter().map(|stored| stored.alert.id).collect(),
             deferred_id: None,
             next_press_at: now,
-            ended_ids: VecDeque::new(),
+            ended_history: VecDeque::new(),
+            ended_ids: BTreeSet::new(),
             restorable_ids: BTreeSet::new(),
             voice_deadlines: BTreeMap::new(),
+            voice_queue: BTreeSet::new(),
             // Without a relay, only this timer stores the age of an undelivered alert.
             next_offer_at: (stored.iter().any(|stored| stored.alert.is_open()))
                 .then(|| now + MAX_URGENT_OFFER_INTERVAL),
@@ -107,21 +125,27 @@ impl Emergencies {
 
     /// Returns the alerts to store, if they have changed.
     pub fn poll_write(&mut self, now: LocalTime) -> Option<Vec<StoredAlert>> {
-        let entries = self.entries.values().filter(|entry| entry.is_stored(self.user));
-        let stored = entries.map(|entry| StoredAlert {
-            alert: entry.alert.build_message(now),
-            is_acknowledging: entry.is_acknowledging,
-        });
-        std::mem::take(&mut self.has_unstored_change).then(|| stored.collect())
+        std::mem::take(&mut self.has_unstored_change).then(|| {
+            let mut ids = self.local_ids.clone();
+            ids.extend(self.iter_entries(self.user).map(|entry| entry.alert.id));
+            let entries = ids.iter().map(|id| &self.entries[id]);
+            let stored =
+                entries.filter(|entry| entry.is_stored(self.user)).map(|entry| StoredAlert {
+                    alert: entry.alert.build_message(now),
+                    is_acknowledging: entry.is_acknowledging,
+                });
+            stored.collect()
+        })
     }
 
     /// Returns the ids to store with the result of `poll_write`, because a relay may have missed
     /// their acknowledgement.
     pub fn collect_ended_ids(&self) -> Vec<AlertId> {
-        self.ended_ids.iter().copied().take(STORED_ENDED_COUNT).collect()
+        self.ended_history.iter().copied().take(STORED_ENDED_COUNT).collect()
     }
 
     pub fn restore_ended_ids(&mut self, ids: &[AlertId]) {
+        self.ended_history.extend(ids);
         self.ended_ids.extend(ids);
         self.restorable_ids.extend(ids);
     }
@@ -140,16 +164,15 @@ impl Emergencies {
     /// `has_listeners` is the primary's report on the user's emergency channel. Returns whether the
     /// user's open alert has had none for `UNHEARD_TIMEOUT`. Its offers cause a call each second.
     pub fn track_listeners(&mut self, now: LocalTime, has_listeners: bool) -> bool {
-        let is_unheard =
-            !has_listeners && self.iter_open().any(|alert| alert.id.user == self.user.0);
+        let is_unheard = !has_listeners && self.has_open_alert(self.user);
         self.unheard_since = is_unheard.then(|| self.unheard_since.unwrap_or(now));
         self.unheard_since.is_some_and(|time| now - time >= UNHEARD_TIMEOUT)
     }
 
     /// Returns when this headset got the latest open alert of `sender`.
     pub fn find_arrival_time(&self, sender: UserId) -> Option<LocalTime> {
-        let entries = self.entries.values().filter(|entry| entry.alert.id.user == sender.0);
-        entries.filter(|entry| entry.alert.is_open()).map(|entry| entry.arrived_at).max()
+        let open = self.iter_entries(sender).filter(|entry| entry.alert.is_open());
+        open.map(|entry| entry.arrived_at).max()
     }
 
     /// Returns the newest open alert of each sender.
@@ -169,8 +192,10 @@ impl Emergencies {
 
     /// Stops repeating the acknowledgements that no relay has answered.
     pub fn cancel_acknowledgements(&mut self) {
-        for entry in self.entries.values_mut().filter(|entry| entry.alert.is_open()) {
-            self.has_unstored_change |= std::mem::take(&mut entry.is_acknowledging);
+        for id in &self.local_ids {
+            if let Some(entry) = self.entries.get_mut(id).filter(|entry| entry.alert.is_open()) {
+                self.has_unstored_change |= std::mem::take(&mut entry.is_acknowledging);
+            }
         }
     }
 
@@ -180,8 +205,11 @@ impl Emergencies {
         self.has_unstored_change |= !self.entries.is_empty();
         let is_kept = |entry: &Entry| entry.is_stored(self.user);
         self.entries.retain(|_, entry| is_kept(entry));
+        self.offer_queue.retain(|(_, id)| self.entries.contains_key(id));
+        self.local_ids.retain(|id| self.entries.contains_key(id));
         self.voice_deadlines.clear();
-        self.restorable_ids = self.ended_ids.iter().copied().collect();
+        self.voice_queue.clear();
+        self.restorable_ids = self.ended_ids.clone();
         self.update_next_offer();
     }
 
@@ -197,8 +225,23 @@ impl Emergencies {
 
     /// Returns whether an alert of `sender` is open, or was acknowledged recently.
     pub fn carries_voice(&self, sender: UserId) -> bool {
-        self.voice_deadlines.contains_key(&sender)
-            || self.iter_open().any(|alert| alert.id.user == sender.0)
+        self.voice_deadlines.contains_key(&sender) || self.has_open_alert(sender)
+    }
+
+    /// Yields the senders who satisfy `carries_voice`, those with an open alert first. A sender may
+    /// appear twice.
+    pub fn iter_voice_senders(&self) -> impl Iterator<Item = UserId> {
+        let mut previous = None;
+        let senders = self.iter_open().map(|alert| UserId(alert.id.user));
+        let distinct = senders.filter(move |sender| previous.replace(*sender) != Some(*sender));
+        distinct.chain(self.voice_deadlines.keys().copied())
+    }
+
+    fn extend_voice(&mut self, sender: UserId, deadline: LocalTime) {
+        let latest = self.voice_deadlines.entry(sender).or_default();
+        self.voice_queue.remove(&(*latest, sender));
+        *latest = deadline.max(*latest);
+        self.voice_queue.insert((*latest, sender));
     }
 
     /// Returns whether `alert` makes `carries_voice` true although it is acknowledged, as it does after
@@ -213,17 +256,17 @@ impl Emergencies {
         let sender = UserId(alert.id.user);
         let deadline = HeldAlert::new(now, alert.clone()).get_voice_deadline();
         let deadline = deadline.filter(|time| now < *time && !self.carries_voice(sender));
-        self.voice_deadlines.extend(deadline.map(|time| (sender, time)));
-        deadline.is_some()
+        deadline.map(|time| self.extend_voice(sender, time)).is_some()
     }
 
     pub fn get_voice_timeout(&self) -> Option<LocalTime> {
-        self.voice_deadlines.values().copied().min()
+        self.voice_queue.first().map(|(time, _)| *time)
     }
 
     /// Returns whether `carries_voice` may have changed.
     pub fn expire_voice(&mut self, now: LocalTime) -> bool {
-        self.voice_deadlines.extract_if(.., |_, deadline| *deadline <= now).count() > 0
+        let expired = self.voice_queue.extract_if(..=(now, UserId(u32::MAX)), |_| true);
+        expired.filter_map(|(_, sender)| self.voice_deadlines.remove(&sender)).count() > 0
     }
 
     pub fn raise_alert(
@@ -245,6 +288,8 @@ impl Emergencies {
             };
             let offer_at = if self.count_own_open() == 0 { now } else { self.next_press_at };
             self.entries.insert(id, Entry { is_own: true, ..Entry::new(now, alert, offer_at) });
+            self.offer_queue.insert((offer_at, id));
+            self.local_ids.insert(id);
             (self.deferred_id, self.next_offer_at) = (Some(id), Some(now));
             self.has_unstored_change = true;
         }
@@ -252,10 +297,11 @@ impl Emergencies {
 
     /// Also acknowledges the sender's other open alerts, which the dispatcher has heard too.
     pub fn acknowledge_alert(&mut self, now: LocalTime, id: AlertId) {
-        for entry in self.entries.values_mut() {
-            if entry.alert.id.user == id.user && entry.is_confirmed && entry.alert.is_open() {
-                entry.is_acknowledging = true;
-                (entry.offer_at, entry.offer_interval) = (now, MIN_OFFER_INTERVAL);
+        for (id, entry) in self.entries.range_mut(AlertId::get_sender_range(id.user)) {
+            if entry.is_confirmed && entry.alert.is_open() {
+                (entry.is_acknowledging, entry.offer_interval) = (true, MIN_OFFER_INTERVAL);
+                entry.schedule_offer(now, &mut self.offer_queue);
+                self.local_ids.insert(*id);
                 (self.next_offer_at, self.has_unstored_change) = (Some(now), true);
             }
         }
@@ -264,7 +310,8 @@ impl Emergencies {
     /// Offers each alert at once, because a relay has attached.
     pub fn expedite_offers(&mut self, now: LocalTime) {
         for (_, entry) in self.entries.iter_mut().filter(|(id, _)| Some(**id) != self.deferred_id) {
-            (entry.offer_at, self.next_offer_at) = (now, Some(now));
+            entry.schedule_offer(now, &mut self.offer_queue);
+            self.next_offer_at = Some(now);
         }
     }
 
@@ -277,6 +324,7 @@ impl Emergencies {
         // The other relay may compute another audience, so it must learn of this holder soon.
         let create_entry = || Entry::new(now, alert.clone(), now + MAX_URGENT_OFFER_INTERVAL);
         let entry = self.entries.entry(id).or_insert_with(create_entry);
+        self.offer_queue.insert((entry.offer_at, id));
         let was_open = entry.alert.is_open();
         let was_confirmed = std::mem::replace(&mut entry.is_confirmed, true);
         if was_open && !was_confirmed {
@@ -287,21 +335,31 @@ impl Emergencies {
         let has_changed = entry.alert.merge_alert(now, alert.clone()) || !was_confirmed;
         self.has_unstored_change |= has_changed && entry.is_stored(self.user);
         let is_open = entry.alert.is_open();
-        if let Some(deadline) =
-            entry.alert.get_voice_deadline().filter(|time| was_open && now < *time)
-        {
-            let latest = self.voice_deadlines.entry(UserId(id.user)).or_default();
-            *latest = deadline.max(*latest);
-        }
+        let voice_deadline =
+            entry.alert.get_voice_deadline().filter(|time| was_open && now < *time);
         let is_closed = entry.alert.get_progress() == AlertProgress::Closed;
         if is_closed || !(is_open || entry.is_stored(self.user)) {
+            self.offer_queue.remove(&(entry.offer_at, id));
+            self.local_ids.remove(&id);
             self.entries.remove(&id);
-            self.ended_ids.truncate(ENDED_HISTORY_LENGTH - 1);
-            self.ended_ids.push_front(id);
-            self.has_unstored_change = true;
+            self.record_end(id);
+        }
+        if let Some(deadline) = voice_deadline {
+            self.extend_voice(UserId(id.user), deadline);
         }
         self.update_next_offer();
         was_open && !(is_open && was_confirmed)
+    }
+
+    fn record_end(&mut self, id: AlertId) {
+        if self.ended_history.len() == ENDED_HISTORY_LENGTH
+            && let Some(oldest) = self.ended_history.pop_back()
+        {
+            self.ended_ids.remove(&oldest);
+        }
+        self.ended_history.push_front(id);
+        self.ended_ids.insert(id);
+        self.has_unstored_change = true;
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
@@ -319,13 +377,15 @@ impl Emergencies {
         }
         let ages_ms = self.iter_own_open().map(|alert| alert.build_message(now).age_ms);
         let is_at_limit = self.count_own_open() > compute_open_alert_limit(ages_ms);
-        for (&id, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.offer_at <= now) {
+        let due = self.offer_queue.iter().take_while(|(time, _)| *time <= now);
+        for id in BTreeSet::from_iter(due.map(|(_, id)| *id)) {
+            let entry = self.entries.get_mut(&id).expect("each queued offer has an entry");
             // No relay has the alert, so a restart must keep its age.
             self.has_unstored_change |=
                 entry.is_own && !entry.is_confirmed && entry.alert.is_open();
             let is_urgent = entry.alert.is_open() && entry.is_stored(self.user);
-            entry.offer_at =
-                now + if is_urgent { entry.offer_interval } else { MAX_OFFER_INTERVAL };
+            let interval = if is_urgent { entry.offer_interval } else { MAX_OFFER_INTERVAL };
+            entry.schedule_offer(now + interval, &mut self.offer_queue);
             entry.offer_interval = (entry.offer_interval * 2).min(MAX_URGENT_OFFER_INTERVAL);
             if self.deferred_id == Some(id) {
                 if is_at_limit {
@@ -342,7 +402,7 @@ impl Emergencies {
     }
 
     fn update_next_offer(&mut self) {
-        self.next_offer_at = self.entries.values().map(|entry| entry.offer_at).min();
+        self.next_offer_at = self.offer_queue.first().map(|(time, _)| *time);
     }
 
     fn count_own_open(&self) -> usize {
@@ -350,8 +410,15 @@ impl Emergencies {
     }
 
     fn iter_own_open(&self) -> impl Iterator<Item = &HeldAlert> {
-        let alerts = self.entries.values().map(|entry| &entry.alert);
-        alerts.filter(|alert| alert.id.user == self.user.0 && alert.is_open())
+        self.iter_entries(self.user).map(|entry| &entry.alert).filter(|alert| alert.is_open())
+    }
+
+    fn has_open_alert(&self, sender: UserId) -> bool {
+        self.iter_entries(sender).any(|entry| entry.is_confirmed && entry.alert.is_open())
+    }
+
+    fn iter_entries(&self, sender: UserId) -> impl Iterator<Item = &Entry> {
+        self.entries.range(AlertId::get_sender_range(sender.0)).map(|(_, entry)| entry)
     }
 }
 

@@ -10,6 +10,7 @@ mod faulty_talker;
 mod known_issues;
 mod large_channels;
 mod lift_known_issues;
+mod mass_emergency;
 mod memory;
 mod outages;
 mod patches;

@@ -35,6 +35,22 @@ pub struct AlertId {
     pub nonce: u64,
 }
 
+impl AlertId {
+    /// Returns the range of all ids of `user`.
+    pub fn get_sender_range(user: u32) -> std::ops::RangeInclusive<Self> {
+        Self { user, nonce: 0 }..=Self { user, nonce: u64::MAX }
+    }
+}
+
+impl std::str::FromStr for AlertId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (user, nonce) = text.split_once('-').unwrap_or((text, ""));
+        Ok(Self { user: user.parse()?, nonce: u64::from_str_radix(nonce, 16)? })
+    }
+}
+
 impl std::fmt::Display for AlertId {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "{}-{:016x}", self.user, self.nonce)

@@ -156,6 +156,9 @@ pub struct DeviceDetails {
     /// The serial of the latest talk selection whose write was slow or failed, or 0.
     #[prost(uint32, tag = "10")]
     pub selection_serial: u32,
+    /// The sender whose emergency has the talk button, and so is heard before other emergencies.
+    #[prost(uint32, optional, tag = "15")]
+    pub answered_sender: Option<u32>,
     /// The relay files it under the session's user.
     #[prost(message, optional, tag = "20")]
     pub duty: Option<Duty>,

@@ -1,9 +1,14 @@
-//! Adds a channel for each emergency to the routes by which this relay forwards.
+//! Adds a channel for each emergency to the routes by which this relay forwards. Each update costs in
+//! proportion to the channels that it changes. See `journal/mass-emergencies.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use quayvox_protocol::access::RelayMessage;
-use quayvox_routing::{Affected, AlertChannels, Revision, SiteId, Snapshot, UserId};
+use quayvox_routing::{
+    Affected, AlertChannels, AlertSlices, Channel, ChannelId, Revision, SiteId, Snapshot, User,
+    UserId,
+};
 
 /// Who holds one sender's alerts, apart from the dispatchers at other relays.
 #[derive(Default, PartialEq)]
@@ -12,20 +17,42 @@ pub(super) struct AlertAudience {
     pub recipients: BTreeSet<UserId>,
 }
 
+/// The result of an update.
+#[derive(Default)]
+pub(super) struct AlertRouteChanges {
+    pub channels: BTreeSet<ChannelId>,
+    /// Those whose `get_slices` has changed.
+    pub users: BTreeSet<UserId>,
+}
+
 #[derive(Default)]
 pub(super) struct AlertRoutes {
+    /// By sender.
     audiences: BTreeMap<UserId, AlertAudience>,
-    has_changed: bool,
-    /// The previous result of `extend_snapshot`, if it had an alert channel, and its dispatchers.
-    previous: Option<(Snapshot, BTreeSet<UserId>)>,
+    /// Each (recipient, sender) of `audiences`. A sender is always a recipient.
+    senders_by_recipient: BTreeSet<(UserId, UserId)>,
+    /// The senders whose channel must be rebuilt.
+    stale_senders: BTreeSet<UserId>,
+    slices_by_user: BTreeMap<UserId, AlertSlices>,
+    /// Built on demand, and maintained only while there are audiences.
+    dispatchers: Option<BTreeMap<UserId, Arc<User>>>,
 }
 
 impl AlertRoutes {
-    /// Returns whether `audiences`, which is keyed by sender, differs from the previous value.
-    pub fn set_audiences(&mut self, audiences: BTreeMap<UserId, AlertAudience>) -> bool {
-        self.has_changed |= self.audiences != audiences;
-        self.audiences = audiences;
-        self.has_changed
+    /// `audience` is `None` if no alert of `sender` carries voice.
+    pub fn set_audience(&mut self, sender: UserId, audience: Option<AlertAudience>) {
+        if self.audiences.get(&sender) == audience.as_ref() {
+            return;
+        }
+        for user in self.audiences.remove(&sender).unwrap_or_default().recipients {
+            self.senders_by_recipient.remove(&(user, sender));
+        }
+        if let Some(audience) = audience {
+            self.senders_by_recipient
+                .extend(audience.recipients.iter().map(|user| (*user, sender)));
+            self.audiences.insert(sender, audience);
+        }
+        self.stale_senders.insert(sender);
     }
 
     /// Yields each sender whose alert carries voice, with its recipients.
@@ -33,40 +60,93 @@ impl AlertRoutes {
         self.audiences.iter().map(|(sender, audience)| (*sender, &audience.recipients))
     }
 
-    pub fn has_changed(&self) -> bool {
-        self.has_changed
+    /// Returns the alert channels that `user` hears.
+    pub fn get_slices(&self, user: UserId) -> AlertSlices {
+        self.slices_by_user.get(&user).cloned().unwrap_or_default()
     }
 
-    /// Adds the alert channels. If there are or were any, returns the difference from the previous
-    /// result.
-    pub fn extend_snapshot(&mut self, snapshot: &mut Snapshot) -> Option<Affected> {
-        if !std::mem::take(&mut self.has_changed) && self.audiences.is_empty() {
-            return None;
+    pub fn iter_dispatchers(&mut self, routes: &Snapshot) -> impl Iterator<Item = &User> + use<'_> {
+        let dispatchers = self.dispatchers.get_or_insert_with(|| {
+            let users = routes.users.iter().filter(|(_, user)| user.dispatcher);
+            users.map(|(id, user)| (*id, user.clone())).collect()
+        });
+        dispatchers.values().map(Arc::as_ref)
+    }
+
+    /// Moves the alert channels from `previous` to `routes`, which has none. `changes` has each
+    /// other difference between the two. Call `rebuild_channels` afterwards.
+    pub fn extend_snapshot<'a>(
+        &mut self,
+        routes: &mut Snapshot,
+        previous: &Snapshot,
+        changes: impl Iterator<Item = &'a Affected>,
+    ) {
+        if self.audiences.is_empty() {
+            self.dispatchers = None;
+            return;
         }
-        let (previous, candidates): (_, Vec<_>) = match self.previous.take() {
-            Some((previous, dispatchers)) => {
-                let changed_users = snapshot.diff(&previous).users;
-                (previous, dispatchers.into_iter().chain(changed_users).collect())
+        let (mut channels, mut is_all_stale) = (previous.channels.clone(), false);
+        for affected in changes {
+            for id in &affected.channels {
+                let (old, new) = match routes.channels.get(id) {
+                    Some(channel) => (channels.insert(*id, channel.clone()), Some(channel)),
+                    None => (channels.remove(id), None),
+                };
+                is_all_stale |= old.zip(new).is_some_and(|(old, new)| old.recorded != new.recorded);
             }
-            None => (snapshot.clone(), snapshot.users.keys().copied().collect()),
-        };
-        let is_dispatcher =
-            |id: &UserId| snapshot.users.get(id).is_some_and(|user| user.dispatcher);
-        let dispatchers = BTreeSet::from_iter(candidates.into_iter().filter(is_dispatcher));
-        for (&sender, audience) in &self.audiences {
-            let alerted = dispatchers.iter().filter(|id| {
-                let user = &snapshot.users[*id];
-                audience
-                    .sites
-                    .iter()
-                    .any(|site| snapshot.is_dispatcher_alerted(user, sender, *site))
-            });
-            let holder = snapshot.users.get(&sender).and_then(|device| device.holder);
-            let members = alerted.chain(&audience.recipients).copied().chain(holder).collect();
-            snapshot.add_alert_channel(sender, &members);
+            for id in &affected.users {
+                let entries = self.senders_by_recipient.range((*id, UserId(0))..);
+                let own = entries.take_while(|(recipient, _)| recipient == id);
+                self.stale_senders.extend(own.map(|(_, sender)| *sender));
+                let Some(dispatchers) = &mut self.dispatchers else { continue };
+                let current = routes.users.get(id).filter(|user| user.dispatcher);
+                is_all_stale |= dispatchers.remove(id).is_some() || current.is_some();
+                dispatchers.extend(current.map(|user| (*id, user.clone())));
+            }
         }
-        self.previous = (!self.audiences.is_empty()).then(|| (snapshot.clone(), dispatchers));
-        Some(snapshot.diff(&previous))
+        if is_all_stale {
+            self.stale_senders.extend(self.audiences.keys());
+        }
+        routes.channels = channels;
+    }
+
+    /// Brings the alert channels of `routes` up to date.
+    pub fn rebuild_channels(&mut self, routes: &mut Snapshot) -> AlertRouteChanges {
+        let mut changes = AlertRouteChanges::default();
+        for sender in std::mem::take(&mut self.stale_senders) {
+            let id = ChannelId::from_alert_sender(sender);
+            let new = self.build_channel(routes, sender).map(Arc::new);
+            if routes.channels.get(&id) == new.as_ref() {
+                continue;
+            }
+            let old = match &new {
+                Some(channel) => routes.channels.insert(id, channel.clone()),
+                None => routes.channels.remove(&id),
+            };
+            for user in old.iter().chain(&new).flat_map(|channel| &channel.listeners) {
+                let slices = self.slices_by_user.entry(*user).or_default();
+                let slice = new.as_ref().filter(|channel| channel.listeners.contains(user));
+                if slices.set_slice(id, slice.map(|channel| &channel.slice)) {
+                    changes.users.insert(*user);
+                }
+                if slices.is_empty() {
+                    self.slices_by_user.remove(user);
+                }
+            }
+            changes.channels.insert(id);
+        }
+        changes
+    }
+
+    fn build_channel(&mut self, routes: &Snapshot, sender: UserId) -> Option<Channel> {
+        let AlertAudience { sites, recipients } = self.audiences.get(&sender)?;
+        let (sites, mut members) = (sites.clone(), recipients.clone());
+        let alerted = self.iter_dispatchers(routes).filter(|user| {
+            sites.iter().any(|site| routes.is_dispatcher_alerted(user, sender, *site))
+        });
+        members.extend(alerted.map(|user| user.id));
+        members.extend(routes.users.get(&sender).and_then(|device| device.holder));
+        Some(routes.build_alert_channel(sender, &members))
     }
 }
 
@@ -78,7 +158,7 @@ pub(super) fn update_alert_channels(
     view_revision: Revision,
 ) -> Option<RelayMessage> {
     let is_outdated = !sent.slices.is_empty() && sent.revision < view_revision;
-    (is_outdated || sent.slices != current.slices).then(|| {
+    (is_outdated || current.slices.iter_changes(&sent.slices).next().is_some()).then(|| {
         let update = current.diff(sent);
         *sent = current;
         RelayMessage::AlertChannels(update)

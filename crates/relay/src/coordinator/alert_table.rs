@@ -1,6 +1,6 @@
 //! The emergency alerts that a relay holds, and who still has to be told about each.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use prost::Message;
@@ -14,35 +14,19 @@ use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::AlertRecipients;
-use quayvox_routing::{ChannelId, Revision, SiteId, Snapshot, UserId};
+use quayvox_routing::{ChannelId, Revision, SiteId, Snapshot, User, UserId};
 
+use super::alert_archive::AlertArchive;
 use super::alert_downtime::{AGE_TOLERANCE_MS, Downtime};
+use super::alert_records::{self, StoredAlert};
 use super::alert_routes::AlertAudience;
 
-pub(super) const ALERTS_KEY: &[u8] = b"alerts";
 /// A closed alert is delivered for this long, to headsets that were out of reach, and then archived.
 const CLOSED_RETENTION: Duration = Duration::from_secs(600);
-const MAX_ARCHIVED_COUNT: usize = 4096;
 /// How long a stale alert waits for the audit log's answer before it sounds.
 const LOG_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a relay that lacks a revision waits for it, before it alerts the crew of its own routes.
 const CREW_TIMEOUT: Duration = Duration::from_millis(500);
-
-#[derive(Message)]
-struct StoredAlerts {
-    #[prost(message, repeated, tag = "1")]
-    alerts: Vec<Alert>,
-    #[prost(message, repeated, tag = "2")]
-    archive: Vec<Alert>,
-    /// The time of the press of each of `alerts`, by the host's wall clock.
-    #[prost(int64, repeated, tag = "3")]
-    press_times_ms: Vec<i64>,
-    /// The alerts whose correction for an earlier downtime is not yet due.
-    #[prost(message, repeated, tag = "4")]
-    uncorrected_ids: Vec<AlertId>,
-    #[prost(message, repeated, tag = "5")]
-    recipients: Vec<AlertRecipients>,
-}
 
 /// Why an alert is sent to other nodes, in order of the number of recipients.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,8 +51,8 @@ struct Entry {
     /// Those whose headsets have offered it. Only they are stored and passed on, because the others
     /// may come from outdated routes.
     holders: BTreeSet<UserId>,
-    /// A headset of this relay has become a holder, and the peers have not been told.
-    has_unsent_holder: bool,
+    /// The result of `carries_voice` for the sender's latest audience.
+    has_voice_route: bool,
     /// The revision from which the crew is derived, and when an older one suffices.
     crew_condition: Option<(Revision, LocalTime)>,
     /// The connections that were sent the alert since it was raised or acknowledged.
@@ -135,14 +119,19 @@ impl Entry {
 #[derive(Default)]
 pub(super) struct AlertTable {
     entries: BTreeMap<AlertId, Entry>,
-    /// Closed alerts that have left `entries`, oldest first.
-    archive: VecDeque<Alert>,
+    /// Closed alerts that have left `entries`.
+    archive: AlertArchive,
     /// The alerts that may have a pending offer, or a recipient who lacks them.
     pending_ids: BTreeSet<AlertId>,
     evaluated_revision: Option<Revision>,
     maintained_at: LocalTime,
-    has_unwritten_change: bool,
-    are_audiences_stale: bool,
+    /// The alerts of which a headset of this relay has become a holder, unknown to the peers.
+    new_holder_ids: BTreeSet<AlertId>,
+    unwritten_ids: BTreeSet<AlertId>,
+    /// The disk has `alert_records::TABLE_KEY`, which the next write replaces.
+    has_stored_table: bool,
+    /// The senders whose audience may have changed.
+    stale_senders: BTreeSet<UserId>,
     wall_offset: Option<ClockOffset>,
 }
 
@@ -154,27 +143,43 @@ pub(super) struct AlertOutput {
 
 impl AlertTable {
     pub fn load(now: LocalTime, entries: &Entries) -> Self {
-        let stored = StoredAlerts::decode(entries.get(ALERTS_KEY).cloned().unwrap_or_default())
-            .inspect_err(|error| tracing::error!(%error, "ignoring the stored emergency alerts"));
-        let StoredAlerts { alerts, archive, press_times_ms, uncorrected_ids, recipients } =
-            stored.unwrap_or_default();
-        let mut table = Self { archive: archive.into(), ..Self::default() };
-        for (index, alert) in alerts.into_iter().enumerate() {
-            let downtime = press_times_ms.get(index).map(|time_ms| {
-                Downtime::new(now, &alert, *time_ms, uncorrected_ids.contains(&alert.id))
-            });
-            table.insert_alert(now, alert, Some(now + LOG_ANSWER_TIMEOUT)).downtime = downtime;
+        let mut table = Self::default();
+        alert_records::iter_stored_alerts(entries)
+            .for_each(|stored| table.restore_alert(now, stored));
+        if let Some((alerts, archive)) = alert_records::read_table(entries) {
+            table.has_stored_table = true;
+            for alert in archive {
+                table.entries.remove(&alert.id);
+                table.unwritten_ids.insert(alert.id);
+                table.unwritten_ids.extend(table.archive.push_alert(alert));
+            }
+            for stored in alerts {
+                table.archive.remove_alert(stored.alert.id);
+                table.unwritten_ids.insert(stored.alert.id);
+                table.restore_alert(now, stored);
+            }
         }
-        recipients.iter().for_each(|recipients| table.merge_recipients(recipients));
-        table.has_unwritten_change = false;
         table
+    }
+
+    fn restore_alert(&mut self, now: LocalTime, stored: StoredAlert) {
+        let StoredAlert { alert, pressed_at_ms, is_uncorrected, holders, archive_serial } = stored;
+        if let Some(serial) = archive_serial {
+            return self.archive.restore_entry(serial, alert);
+        }
+        self.pending_ids.insert(alert.id);
+        let downtime =
+            pressed_at_ms.map(|time_ms| Downtime::new(now, &alert, time_ms, is_uncorrected));
+        let entry = self.insert_alert(now, alert, Some(now + LOG_ANSWER_TIMEOUT));
+        entry.add_holders(holders.into_iter().map(UserId));
+        (entry.downtime, entry.has_voice_route) = (downtime, entry.carries_voice(now));
     }
 
     pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
         let offset = ClockOffset::from_sample(now, time_ms);
         if self.wall_offset.get_or_insert(offset).0.abs_diff(offset.0) > AGE_TOLERANCE_MS / 2 {
             self.wall_offset = Some(offset);
-            self.has_unwritten_change |= !self.entries.is_empty();
+            self.unwritten_ids.extend(self.entries.keys());
         }
     }
 
@@ -196,17 +201,15 @@ impl AlertTable {
 
     /// Returns the holders of each alert that has gained one at this relay.
     pub fn take_changed_recipients(&mut self) -> Vec<AlertRecipients> {
-        let changed = self.entries.values_mut().filter_map(|entry| {
-            std::mem::take(&mut entry.has_unsent_holder).then(|| entry.build_recipients())
-        });
-        changed.collect()
+        let ids = std::mem::take(&mut self.new_holder_ids);
+        ids.iter().filter_map(|id| self.entries.get(id)).map(Entry::build_recipients).collect()
     }
 
     pub fn merge_recipients(&mut self, recipients: &AlertRecipients) {
         let Some(entry) = self.entries.get_mut(&recipients.id) else { return };
         if entry.add_holders(recipients.users.iter().copied().map(UserId)) {
             self.pending_ids.insert(recipients.id);
-            self.has_unwritten_change = true;
+            self.unwritten_ids.insert(recipients.id);
         }
     }
 
@@ -221,12 +224,14 @@ impl AlertTable {
     pub fn collect_closed_alerts(&self, now: LocalTime) -> ClosedAlerts {
         let recent =
             self.iter_alerts(now).filter(|alert| alert.get_progress() == AlertProgress::Closed);
-        ClosedAlerts { alerts: self.archive.iter().cloned().chain(recent).collect() }
+        ClosedAlerts { alerts: self.archive.iter_alerts().cloned().chain(recent).collect() }
     }
 
     pub fn has_capacity(&self, now: LocalTime, user: u32) -> bool {
-        let ids = AlertId { user, nonce: 0 }..=AlertId { user, nonce: u64::MAX };
-        let open = self.entries.range(ids).filter(|(_, entry)| entry.alert.is_open());
+        let open = self
+            .entries
+            .range(AlertId::get_sender_range(user))
+            .filter(|(_, entry)| entry.alert.is_open());
         let ages_ms = open.clone().map(|(_, entry)| entry.alert.build_message(now).age_ms);
         open.count() < compute_open_alert_limit(ages_ms)
     }
@@ -239,11 +244,9 @@ impl AlertTable {
         cause: OfferCause,
     ) -> Option<Alert> {
         let (id, is_offer_open) = (alert.id, alert.is_open());
-        if !self.entries.contains_key(&id)
-            && let Some(index) = self.archive.iter().position(|archived| archived.id == id)
-            && let Some(archived) = self.archive.remove(index)
-        {
+        if let Some(archived) = self.archive.remove_alert(id) {
             self.insert_alert(now, archived, None);
+            self.unwritten_ids.insert(id);
         }
         let was_open = self.entries.get(&id).map(|entry| entry.alert.is_open());
         if was_open.is_none() {
@@ -254,7 +257,8 @@ impl AlertTable {
         let entry = self.entries.get_mut(&id)?;
         entry.observe_age(now, &alert);
         if entry.alert.merge_alert(now, alert) || was_open.is_none() {
-            (entry.changed_at, self.has_unwritten_change) = (now, true);
+            entry.changed_at = now;
+            self.unwritten_ids.insert(id);
         }
         if was_open != Some(entry.alert.is_open()) {
             entry.pending_offer = entry.pending_offer.max(Some(cause));
@@ -274,6 +278,7 @@ impl AlertTable {
         if entry.alert.merge_age(now, offer) {
             // `run_maintenance` sends it, so a queue of offers causes one correction.
             entry.pending_offer = Some(OfferCause::Originated);
+            self.unwritten_ids.insert(offer.id);
         }
     }
 
@@ -289,7 +294,7 @@ impl AlertTable {
         {
             entry.pending_offer = entry.pending_offer.max(Some(cause));
             self.pending_ids.insert(id);
-            self.has_unwritten_change = true;
+            self.unwritten_ids.insert(id);
         }
     }
 
@@ -302,7 +307,7 @@ impl AlertTable {
         let entry = Entry {
             recipients: [UserId(alert.id.user)].into(),
             holders: BTreeSet::new(),
-            has_unsent_holder: false,
+            has_voice_route: false,
             crew_condition: None,
             alert: HeldAlert::new(now, alert),
             changed_at: now,
@@ -325,7 +330,9 @@ impl AlertTable {
     ) -> Option<Alert> {
         let entry = self.entries.get_mut(&id)?;
         if entry.add_holders([user]) && entry.carries_voice(now) {
-            (entry.has_unsent_holder, self.has_unwritten_change) = (true, true);
+            self.new_holder_ids.insert(id);
+            self.unwritten_ids.insert(id);
+            self.stale_senders.insert(UserId(id.user));
         }
         (entry.sounds_at.is_none() || !entry.alert.is_open()).then(|| {
             entry.notified_connections.insert(connection);
@@ -348,17 +355,17 @@ impl AlertTable {
 
     /// `revision` is that of the applied snapshot.
     pub fn run_maintenance(&mut self, now: LocalTime, revision: Option<Revision>) {
-        self.are_audiences_stale = true;
         let has_new_audience =
             std::mem::replace(&mut self.evaluated_revision, revision) != revision;
-        let previous_time = std::mem::replace(&mut self.maintained_at, now);
+        self.maintained_at = now;
         self.entries.retain(|id, entry| {
-            self.has_unwritten_change |= entry.apply_due_estimate(now, self.wall_offset);
-            // The stored age must show a restart that the voice has ended.
-            self.has_unwritten_change |= entry
-                .alert
-                .get_voice_deadline()
-                .is_some_and(|time| previous_time < time && time <= now);
+            // The stored age must also show a restart that the voice has ended.
+            if entry.apply_due_estimate(now, self.wall_offset)
+                || entry.has_voice_route != entry.carries_voice(now)
+            {
+                self.unwritten_ids.insert(*id);
+                self.stale_senders.insert(UserId(id.user));
+            }
             let is_closed = entry.alert.get_progress() == AlertProgress::Closed;
             if !is_closed && entry.offer_timer.take_due(now) {
                 entry.pending_offer = entry.pending_offer.max(Some(OfferCause::Repeated));
@@ -368,48 +375,59 @@ impl AlertTable {
             }
             let is_expired = is_closed && now - entry.changed_at >= CLOSED_RETENTION;
             if is_expired {
-                self.archive.push_back(entry.alert.build_message(now));
-                self.has_unwritten_change = true;
+                let evicted_id = self.archive.push_alert(entry.alert.build_message(now));
+                self.unwritten_ids.extend([*id].into_iter().chain(evicted_id));
             }
             !is_expired
         });
-        self.archive.drain(..self.archive.len().saturating_sub(MAX_ARCHIVED_COUNT));
     }
 
-    /// Returns the audience of each sender whose alert carries voice, if any may have changed.
-    pub fn poll_audiences(&mut self, now: LocalTime) -> Option<BTreeMap<UserId, AlertAudience>> {
-        std::mem::take(&mut self.are_audiences_stale).then(|| {
-            let mut audiences = BTreeMap::<_, AlertAudience>::new();
-            for entry @ Entry { alert, recipients, .. } in self.entries.values() {
-                if entry.carries_voice(now) {
-                    let audience = audiences.entry(UserId(alert.id.user)).or_default();
-                    audience.sites.extend(alert.iter_sites());
-                    audience.recipients.extend(recipients);
-                }
+    /// Returns a sender whose audience may have changed, with that audience if an alert of the
+    /// sender carries voice.
+    pub fn poll_audience(&mut self, now: LocalTime) -> Option<(UserId, Option<AlertAudience>)> {
+        let (sender, mut audience) = (self.stale_senders.pop_first()?, None::<AlertAudience>);
+        for (id, entry) in self.entries.range_mut(AlertId::get_sender_range(sender.0)) {
+            let has_voice = entry.carries_voice(now);
+            if std::mem::replace(&mut entry.has_voice_route, has_voice) && !has_voice {
+                entry.changed_at = entry.changed_at.max(now);
+                self.unwritten_ids.insert(*id);
+            } else if has_voice {
+                let audience = audience.get_or_insert_default();
+                audience.sites.extend(entry.alert.iter_sites());
+                audience.recipients.extend(&entry.recipients);
             }
-            audiences
-        })
+        }
+        Some((sender, audience))
     }
 
-    /// Returns the value for `ALERTS_KEY`, if it has changed.
-    pub fn poll_write(&mut self) -> Option<Vec<u8>> {
-        std::mem::take(&mut self.has_unwritten_change).then(|| {
-            let change_times = self.entries.values().map(|entry| entry.changed_at);
-            let now = change_times.fold(self.maintained_at, Ord::max);
-            let archive = self.archive.clone().into();
-            let press_times_ms = Vec::from_iter(self.entries.values().filter_map(|entry| {
-                let age_ms = entry.build_estimate(now, self.wall_offset).age_ms;
-                Some(self.wall_offset?.convert_time(now).saturating_sub_unsigned(age_ms))
-            }));
-            let uncorrected = self.entries.values().filter(|entry| {
-                entry.downtime.as_ref().is_some_and(|downtime| downtime.corrects_at.is_some())
-                    && entry.build_estimate(now, self.wall_offset) != entry.alert.build_message(now)
-            });
-            let uncorrected_ids = uncorrected.map(|entry| entry.alert.id).collect();
-            let alerts = self.iter_alerts(now).collect();
-            let recipients = self.iter_recipients(now).collect();
-            StoredAlerts { alerts, archive, press_times_ms, uncorrected_ids, recipients }
-                .encode_to_vec()
+    /// Returns the key and the value of an entry that has changed. An empty value deletes it.
+    pub fn poll_write(&mut self) -> Option<(Vec<u8>, Vec<u8>)> {
+        if std::mem::take(&mut self.has_stored_table) {
+            return Some((alert_records::TABLE_KEY.into(), Vec::new()));
+        }
+        let id = self.unwritten_ids.pop_first()?;
+        let value = self.build_stored_alert(id).map(|stored| stored.encode_to_vec());
+        Some((alert_records::build_key(id), value.unwrap_or_default()))
+    }
+
+    fn build_stored_alert(&self, id: AlertId) -> Option<StoredAlert> {
+        let Some(entry) = self.entries.get(&id) else {
+            let (serial, alert) = self.archive.get_entry(id)?;
+            let (alert, archive_serial) = (alert.clone(), Some(serial));
+            return Some(StoredAlert { alert, archive_serial, ..StoredAlert::default() });
+        };
+        let now = entry.changed_at.max(self.maintained_at);
+        let (alert, estimate) =
+            (entry.alert.build_message(now), entry.build_estimate(now, self.wall_offset));
+        let holders = entry.carries_voice(now).then(|| entry.build_recipients().users);
+        Some(StoredAlert {
+            pressed_at_ms: (self.wall_offset)
+                .map(|offset| offset.convert_time(now).saturating_sub_unsigned(estimate.age_ms)),
+            is_uncorrected: estimate != alert
+                && entry.downtime.as_ref().is_some_and(|downtime| downtime.corrects_at.is_some()),
+            holders: holders.unwrap_or_default(),
+            archive_serial: None,
+            alert,
         })
     }
 
@@ -419,27 +437,25 @@ impl AlertTable {
     }
 
     /// `snapshot` has each change of this site up to `complete_revision`, and `missing_revision` is
-    /// yet to arrive. `get_connections` returns the connections of a user's headsets.
+    /// yet to arrive. `dispatchers` are attached here, and `get_connections` returns the connections of a user's headsets.
     pub fn poll_output<C: Iterator<Item = ConnectionId>>(
         &mut self,
         now: LocalTime,
         snapshot: &Snapshot,
         (complete_revision, missing_revision): (Revision, Option<Revision>),
-        attached_users: impl Iterator<Item = UserId>,
+        dispatchers: &[&User],
         get_connections: impl Fn(UserId) -> C,
-    ) -> Option<AlertOutput> {
-        self.pending_ids.first()?;
-        self.are_audiences_stale = true;
-        let users = attached_users.filter_map(|user| snapshot.users.get(&user));
-        let dispatchers: Vec<_> = users.filter(|user| user.dispatcher).collect();
+    ) -> AlertOutput {
         let mut output = AlertOutput::default();
         for id in std::mem::take(&mut self.pending_ids) {
             let Some(entry) = self.entries.get_mut(&id) else { continue };
             let sender = UserId(id.user);
+            self.stale_senders.insert(sender);
             // The alert must still reach the home site after its sender's removal.
             let home_site = snapshot.users.get(&sender).and_then(|user| user.site);
-            self.has_unwritten_change |=
-                entry.alert.is_open() && entry.alert.merge_sites(home_site);
+            if entry.alert.is_open() && entry.alert.merge_sites(home_site) {
+                self.unwritten_ids.insert(id);
+            }
             let alert = entry.alert.build_message(now);
             output.offers.extend(entry.pending_offer.take().map(|cause| (cause, alert.clone())));
             if alert.is_open() && Some(now) < entry.sounds_at {
@@ -463,38 +479,14 @@ impl AlertTable {
                 entry.recipients.iter().flat_map(|user| get_connections(*user)).collect();
             let notified = std::mem::replace(&mut entry.notified_connections, connections);
             let lacking = entry.notified_connections.difference(&notified);
-            let alert = entry.build_estimate(now, self.wall_offset);
-            output.deliveries.extend(lacking.map(|connection| (*connection, alert.clone())));
+            let build_delivery = |connection: &ConnectionId| {
+                (*connection, entry.build_estimate(now, self.wall_offset))
+            };
+            output.deliveries.extend(lacking.map(build_delivery));
         }
-        Some(output)
+        output
     }
 }
 
-#[test]
-fn a_restart_restores_only_voice_that_has_not_expired() {
-    let audience_counts = [30, 65].map(|elapsed_s| {
-        let (mut table, start_time) = (AlertTable::default(), LocalTime::MIN_START);
-        let alert = Alert::default().into_acknowledged("dora");
-        table.merge_alert(start_time, alert, OfferCause::Forwarded);
-        let stored = table.poll_write();
-        table.run_maintenance(start_time + Duration::from_secs(elapsed_s), None);
-        let stored = table.poll_write().or(stored).unwrap();
-        let entries = Entries::from_iter([(ALERTS_KEY.into(), stored.into())]);
-        let mut table = AlertTable::load(start_time, &entries);
-        table.run_maintenance(start_time, None);
-        table.poll_audiences(start_time).unwrap().len()
-    });
-    assert_eq!(audience_counts, [1, 0]);
-}
-
-#[test]
-fn a_restart_keeps_the_recipients() {
-    let (mut table, now, id) = (AlertTable::default(), LocalTime::MIN_START, AlertId::default());
-    table.merge_alert(now, Alert::default(), OfferCause::Forwarded);
-    table.poll_write();
-    table.merge_recipients(&AlertRecipients { id, users: vec![7] });
-    let entries = Entries::from_iter([(ALERTS_KEY.into(), table.poll_write().unwrap().into())]);
-    let mut table = AlertTable::load(now, &entries);
-    table.run_maintenance(now, None);
-    assert!(table.poll_audiences(now).unwrap()[&UserId(id.user)].recipients.contains(&UserId(7)));
-}
+#[cfg(test)]
+mod tests;

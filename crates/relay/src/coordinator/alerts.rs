@@ -153,7 +153,9 @@ impl Coordinator {
     fn find_lag(&self, applied: Revision) -> (Revision, Option<Revision>) {
         let verified = self.replica.get_verified_revision().unwrap_or(applied);
         let peers = self.peers.by_node.values().filter(|peer| peer.connection.is_some());
+        let has_newer_session = self.sessions.newest_applied > Some(verified);
         let sessions = (self.sessions.by_connection.values())
+            .take_while(|_| has_newer_session)
             .filter(|session| session.state.applied > session.requested_rights);
         let newest = (peers.filter_map(|peer| peer.state.revision))
             .chain(sessions.filter_map(|session| session.state.applied))
@@ -166,26 +168,23 @@ impl Coordinator {
     }
 
     pub(super) fn send_pending_alerts(&mut self, now: LocalTime) {
-        let Some(snapshot) = &self.snapshot else { return };
-        let users = self.sessions.by_connection.values().map(|session| session.user);
-        let get_connections = |user| self.sessions.iter_connections(user);
-        let revisions = if self.alerts.has_pending_alerts() {
-            self.find_lag(snapshot.revision)
-        } else {
-            Default::default()
-        };
-        let output = self.alerts.poll_output(now, snapshot, revisions, users, get_connections);
-        let output = output.unwrap_or_default();
-        for (connection, alert) in output.deliveries {
-            self.deliver_alert(connection, alert);
+        if let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.alerts.has_pending_alerts())
+        {
+            let revisions = self.find_lag(snapshot.revision);
+            let get_connections = |user| self.sessions.iter_connections(user);
+            let dispatchers = (self.alert_routes.iter_dispatchers(snapshot))
+                .filter(|user| get_connections(user.id).next().is_some());
+            let dispatchers = Vec::from_iter(dispatchers);
+            let output =
+                self.alerts.poll_output(now, snapshot, revisions, &dispatchers, get_connections);
+            for (connection, alert) in output.deliveries {
+                self.deliver_alert(connection, alert);
+            }
+            for (cause, alert) in output.offers {
+                self.offer_alert(now, cause, alert);
+            }
         }
-        for (cause, alert) in output.offers {
-            self.offer_alert(now, cause, alert);
-        }
-        let audiences = self.alerts.poll_audiences(now);
-        if audiences.is_some_and(|audiences| self.alert_routes.set_audiences(audiences)) {
-            self.publish_revisions(now);
-        }
+        self.publish_alert_channels(now);
     }
 
     /// Only the origin and each site's distributors send to all of their peers.

@@ -84,7 +84,7 @@ impl Coordinator {
             if !channels.contains(&id) {
                 let tracked = self.channels.tracked.entry(id).or_default();
                 let recipient = tracked.listeners.remove(&connection);
-                if !(id.is_call() || id.is_alert()) {
+                if !id.is_call() {
                     tracked.former_listeners.extend(recipient.map(|entry| (connection, entry)));
                 }
                 self.channels.dirty.insert(id);
@@ -113,7 +113,7 @@ impl Coordinator {
         let patched = BTreeSet::from_iter(affected.iter_patched_channels(snapshot));
         let channels = BTreeSet::from_iter(affected.channels.iter().chain(&patched).copied());
         for &channel in &channels {
-            self.channels.mark_dirty(channel, patched.contains(&channel) || channel.is_alert());
+            self.channels.mark_dirty(channel, patched.contains(&channel));
         }
         for id in &affected.users {
             let presence = self.compute_presence(*id, Scope::Remote);

@@ -1,7 +1,10 @@
 //! The part of a relay that handles reliable messages and the disk.
 
+mod alert_archive;
 mod alert_downtime;
+mod alert_records;
 mod alert_routes;
+mod alert_sessions;
 mod alert_table;
 mod alerts;
 mod backoff;
@@ -378,8 +381,8 @@ impl MessageEndpoint for Coordinator {
 
 impl Persistent for Coordinator {
     fn poll_write(&mut self) -> Option<WriteBatch> {
-        if let Some(alerts) = self.alerts.poll_write() {
-            self.replica.store.set_entry(alert_table::ALERTS_KEY.to_vec(), alerts);
+        while let Some((key, value)) = self.alerts.poll_write() {
+            self.replica.store.set_entry(key, value);
         }
         self.replica.poll_write()
     }

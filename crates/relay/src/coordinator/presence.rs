@@ -316,7 +316,10 @@ impl Coordinator {
         }
         let Some(snapshot) = &self.snapshot else { return };
         let Some(user) = snapshot.users.get(&user) else { return };
-        for channel in snapshot.collect_heard_channels(user) {
+        let alert_channels = self.alert_routes.get_slices(user.id);
+        for channel in
+            snapshot.collect_heard_channels(user).into_iter().chain(alert_channels.iter_ids())
+        {
             self.channels.mark_dirty(channel, is_on_site);
         }
     }

@@ -254,10 +254,10 @@ impl Coordinator {
         for message in std::mem::take(&mut session.final_reports) {
             self.outbox.send_message(connection, message);
         }
-        for id in session.channels.iter().filter(|id| channel.is_none_or(|only| only == **id)) {
-            if let Some(tracked) = self.channels.tracked.get_mut(id)
+        for id in session.iter_channels().take_while(|_| channel.is_none()).chain(channel) {
+            if let Some(tracked) = self.channels.tracked.get_mut(&id)
                 && let Some(recipient) = tracked.listeners.get_mut(&connection)
-                && let Some(message) = tracked.reports.take_message(*id, recipient, session)
+                && let Some(message) = tracked.reports.take_message(id, recipient, session)
             {
                 self.outbox.send_message(connection, message);
             }

@@ -78,7 +78,7 @@ impl Coordinator {
     fn refresh_session_reports(&mut self, now: LocalTime, connections: Vec<ConnectionId>) {
         for connection in connections {
             if let Some(session) = self.sessions.by_connection.get(&connection) {
-                session.channels.iter().for_each(|id| self.channels.mark_dirty(*id, false));
+                session.iter_channels().for_each(|id| self.channels.mark_dirty(id, false));
                 self.update_local_presence(now, session.user);
             }
         }
@@ -347,12 +347,14 @@ impl Coordinator {
             self.timers.schedule(Timer::Publish, apply_at);
         }
         let has_new_revision = !changes.is_empty();
-        let has_changed =
-            has_new_revision || self.stated_rights.has_changed() || self.alert_routes.has_changed();
+        let has_changed = has_new_revision || self.stated_rights.has_changed();
         let Some(applied) = self.replica.get_applied().filter(|_| has_changed) else { return };
         let (mut snapshot, overridden) =
             self.stated_rights.apply_statements(applied, self.snapshot.as_ref());
-        changes.extend(self.alert_routes.extend_snapshot(&mut snapshot));
+        if let Some(previous) = &self.snapshot {
+            let changes = changes.iter().chain(&overridden);
+            self.alert_routes.extend_snapshot(&mut snapshot, previous, changes);
+        }
         let (mut connections, mut channels, mut has_new_topology) =
             (BTreeMap::new(), BTreeSet::new(), false);
         for affected in changes.iter().chain(&overridden) {
@@ -361,6 +363,7 @@ impl Coordinator {
             has_new_topology |= affected.topology;
             self.mark_affected_channels(&snapshot, affected);
         }
+        channels.extend(self.rebuild_alert_channels(&mut snapshot, &mut connections));
         let channels = Arc::new(channels);
         self.outbox.instruct_all_workers(|| {
             Instruction::SetSnapshot(Box::new(snapshot.clone()), channels.clone())

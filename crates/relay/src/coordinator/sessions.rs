@@ -49,7 +49,9 @@ pub(super) struct AttachedSession {
     /// The reports with `Reachability::is_final` that wait for the headset's slot.
     pub final_reports: Vec<bytes::Bytes>,
     pub duty: SessionDuty,
+    /// Without the alert channels.
     pub channels: ChannelList,
+    pub alert_channels: quayvox_routing::AlertSlices,
     pub views: SessionViews,
     pub sent_topology: Revision,
     pub sent_alert_channels: quayvox_routing::AlertChannels,
@@ -71,6 +73,13 @@ pub(super) struct AttachedSession {
     pub alert_limiter: RateLimiter<1, 8>,
 }
 
+impl AttachedSession {
+    /// Yields each channel that the session hears.
+    pub fn iter_channels(&self) -> impl Iterator<Item = quayvox_routing::ChannelId> {
+        self.channels.iter().copied().chain(self.alert_channels.iter_ids())
+    }
+}
+
 pub(super) struct Sessions {
     pub by_connection: BTreeMap<ConnectionId, AttachedSession>,
     /// Each session under both its `subject` and its `user`.
@@ -78,6 +87,8 @@ pub(super) struct Sessions {
     /// Each forwarder's allocated session indices.
     indices: Vec<Slab<()>>,
     pub timed_out: TimedOutSessions,
+    /// An upper bound of each session's applied revision.
+    pub newest_applied: Option<Revision>,
     /// See `Attached::selection_serial`.
     selection_serials: BTreeMap<(UserId, HeadsetId), u32>,
 }
@@ -89,6 +100,7 @@ impl Sessions {
             by_user: BTreeSet::new(),
             indices: vec![Slab::new(); worker_count],
             timed_out: TimedOutSessions::new(),
+            newest_applied: None,
             selection_serials: BTreeMap::new(),
         }
     }
@@ -243,6 +255,7 @@ impl Coordinator {
             duty: SessionDuty::default(),
             channels: ChannelList::new(),
             views: SessionViews::new(&attach),
+            alert_channels: Default::default(),
             sent_alert_channels: Default::default(),
             sent_rights: applied,
             stored_rights: None,
@@ -257,6 +270,7 @@ impl Coordinator {
             alert_limiter: RateLimiter::default(),
         };
         self.sessions.by_connection.insert(connection, session);
+        self.sessions.newest_applied = self.sessions.newest_applied.max(applied);
         let link = Link::new(&handshake.keys, SessionAddress::from_bits(attach.session));
         let setup = Box::new(SessionSetup {
             connection,
@@ -347,6 +361,7 @@ impl Coordinator {
     pub(super) fn remove_session(&mut self, now: LocalTime, connection: ConnectionId) {
         self.record_session_end(now, connection);
         self.set_session_channels(connection, &[]);
+        self.set_session_alert_channels(connection, Default::default());
         let Some(session) = self.sessions.by_connection.remove(&connection) else { return };
         let SessionAddress { worker, index } = session.address;
         self.recorders.remove_headset(connection);
@@ -413,7 +428,13 @@ impl Coordinator {
             _ if !session.request_limiter.try_acquire(now) => {}
             Ok(HeadsetMessage::Rights(signed)) => self.accept_rights(now, &signed, None),
             Ok(HeadsetMessage::DeviceDetails(details)) => {
-                session.device_details = Some(details);
+                let previous = session.device_details.replace(details).unwrap_or_default();
+                if previous.answered_sender != details.answered_sender {
+                    let SessionAddress { worker, index } = session.address;
+                    let sender = details.answered_sender.map(UserId);
+                    let instruction = Instruction::SetAnsweredSender { index, sender };
+                    self.outbox.instruct_worker(worker.into(), instruction);
+                }
                 if details.selection_serial > 0 {
                     self.sessions
                         .selection_serials
@@ -453,6 +474,7 @@ impl Coordinator {
     ) {
         let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
         state.applied = state.applied.max(session.state.applied);
+        self.sessions.newest_applied = self.sessions.newest_applied.max(state.applied);
         let previous = std::mem::replace(&mut session.state, state);
         let ends_discovery = state.is_primary && std::mem::take(&mut session.is_discovery);
         let (subject, headset, user) = (session.subject, session.headset, session.user);

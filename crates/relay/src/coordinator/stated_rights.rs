@@ -103,7 +103,11 @@ impl StatedRights {
         for statement in self.statements.values().filter(|_| self.is_enabled) {
             routes.override_rights(&statement.rights);
         }
-        let affected = previous.map(|previous| routes.diff(previous));
+        let mut affected = previous.map(|previous| routes.diff(previous));
+        // Only `previous` has the alert channels, which `AlertRoutes` maintains.
+        for Affected { channels, slices, .. } in affected.iter_mut() {
+            [channels, slices].into_iter().for_each(|ids| ids.retain(|id| !id.is_alert()));
+        }
         (routes, affected)
     }
 

@@ -244,6 +244,7 @@ impl Store {
         }
     }
 
+    /// An empty `value` deletes the entry.
     pub fn set_entry(&mut self, key: Vec<u8>, value: Vec<u8>) {
         self.unwritten_entries.insert(key, value);
         self.request_write();
@@ -311,8 +312,10 @@ impl Store {
             operations.push(create_put(REMOVAL_KEY, encoded.unwrap_or_default()));
         }
         self.writing_entries = std::mem::take(&mut self.unwritten_entries);
-        operations
-            .extend(self.writing_entries.iter().map(|(key, value)| create_put(key, value.clone())));
+        operations.extend(self.writing_entries.iter().map(|(key, value)| match value.is_empty() {
+            true => WriteOperation::DeleteRange(key.clone()..[key, &[0][..]].concat()),
+            false => create_put(key, value.clone()),
+        }));
         Some(operations)
     }
 

@@ -10,7 +10,7 @@ use quayvox_protocol::datagram::Record;
 use quayvox_protocol::signing::SignedRights;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{Affected, ChannelId, Snapshot, View};
+use quayvox_routing::{Affected, AlertChannels, ChannelId, Snapshot, View};
 
 use super::Coordinator;
 use super::alert_routes::update_alert_channels;
@@ -106,7 +106,8 @@ impl Coordinator {
             pace = Pace::Immediate;
         }
         if let Some(message) = self.snapshot.as_ref().and_then(|routes| {
-            let current = routes.collect_alert_channels(routes.users.get(&session.user)?);
+            let slices = self.alert_routes.get_slices(session.user);
+            let current = AlertChannels { revision: routes.revision, slices };
             update_alert_channels(&mut session.sent_alert_channels, current, view.revision)
         }) {
             self.outbox.send_message(connection, message.into_bytes());
@@ -135,6 +136,7 @@ impl Coordinator {
         if user != previous_user {
             self.sessions.set_user(connection, user, &mut self.outbox);
             self.set_session_channels(connection, &[]);
+            self.set_session_alert_channels(connection, Default::default());
             self.update_local_presence(now, previous_user);
             self.update_local_presence(now, user);
             self.alerts.invalidate_connection(connection);
@@ -142,7 +144,9 @@ impl Coordinator {
         let snapshot = self.snapshot.as_ref()?;
         let user = snapshot.users.get(&user)?;
         if self.replica.recovery.may_forward() {
+            let alert_channels = self.alert_routes.get_slices(user.id);
             self.set_session_channels(connection, &snapshot.collect_heard_channels(user));
+            self.set_session_alert_channels(connection, alert_channels);
         }
         // A view shows one revision exactly, without stated rights.
         let snapshot = self.replica.get_applied()?;

@@ -324,6 +324,13 @@ impl Forwarder {
                 }
                 continue;
             }
+            if route.channel.is_alert() {
+                let floor = listener.emergency_floor.get_or_insert_default();
+                if !floor.admit_frame(now, &frame.stamp, listener.user) {
+                    self.counters.count_drop(DropReason::TalkerLimit);
+                    continue;
+                }
+            }
             if let Some(limiter) = listener.talker_limiter.as_mut().filter(|_| !is_priority)
                 && !limiter.admit_frame(now, &frame.stamp, frame.capture.estimate)
             {

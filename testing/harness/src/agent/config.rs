@@ -82,7 +82,7 @@ impl AgentConfig {
             // Cue sounds and gain control would alter the tones.
             plays_cues: false,
             has_gain_control: false,
-            has_emergency_voice: false,
+            has_emergency_voice: self.population.emergency_voice,
             reports_frames: true,
             has_second_link: self.station.has_cellular,
             repair: self.repair,

@@ -26,6 +26,11 @@ struct PendingBurst {
     is_open_microphone: bool,
 }
 
+/// Returns the channel of the emergency that has the microphone.
+fn find_emergency_channel(headset: &Headset) -> Option<ChannelId> {
+    headset.get_talk_channel().filter(|channel| channel.is_alert() && headset.is_talking())
+}
+
 impl PendingBurst {
     /// An open microphone's burst starts with the next PCM frame.
     fn start_burst(
@@ -90,9 +95,43 @@ impl Microphone {
         }
     }
 
+    /// Returns whether the wearer holds the talk button.
+    pub fn has_scheduled_speech(&self) -> bool {
+        self.bursts.front().is_some_and(|burst| burst.has_record && !burst.channel.is_alert())
+    }
+
+    /// The wearer speaks for as long as an emergency has the microphone, except in scheduled bursts.
+    pub fn follow_emergency(&mut self, now: HarnessTime, headset: &Headset) {
+        let channel = find_emergency_channel(headset).filter(|_| !self.has_scheduled_speech());
+        let Some(channel) = channel else { return };
+        self.bursts.pop_front_if(|burst| burst.channel.is_alert());
+        self.bursts.push_front(PendingBurst {
+            channel,
+            start: now,
+            remaining_frame_count: u32::MAX,
+            has_record: false,
+            has_started_burst: true,
+            is_cancelled: false,
+            is_open_microphone: false,
+        });
+        self.schedule_next_burst();
+    }
+
+    /// Ends the speech of an emergency whose microphone has closed, or before a scheduled burst.
+    fn try_finish_emergency(&mut self, headset: &Headset) -> bool {
+        let is_over = find_emergency_channel(headset).is_none()
+            || self.bursts.get(1).is_some_and(|next| next.start < self.deadline);
+        let is_finished =
+            self.bursts.pop_front_if(|burst| burst.channel.is_alert() && is_over).is_some();
+        if is_finished {
+            self.schedule_next_burst();
+        }
+        is_finished
+    }
+
     /// The button stays down, so that it is the product that must stop the speech.
     pub fn cancel_bursts(&mut self) {
-        self.bursts.iter_mut().for_each(|burst| burst.is_cancelled = true);
+        self.bursts.iter_mut().for_each(|burst| burst.is_cancelled = !burst.channel.is_alert());
     }
 
     pub fn capture_frame(
@@ -102,6 +141,9 @@ impl Microphone {
         headset: &mut Headset,
         record: &mut HeadsetRecord,
     ) {
+        if self.try_finish_emergency(headset) {
+            return;
+        }
         let burst = self.bursts.front_mut().expect("a deadline is set only for a queued burst");
         let end_time = clock.to_local(self.deadline);
         if burst.is_cancelled && !headset.is_talking() {
@@ -124,9 +166,11 @@ impl Microphone {
         let is_first = has_button
             && !burst.has_started_burst
             && burst.start_burst(end_time, headset, record).is_ok();
-        if !devices.is_working(self.deadline, DeviceKind::Microphone) {
+        let is_emergency = burst.channel.is_alert();
+        let has_other_burst = !is_emergency && find_emergency_channel(headset).is_some();
+        if has_other_burst || !devices.is_working(self.deadline, DeviceKind::Microphone) {
             // The engine gets no samples.
-        } else if headset.is_talking() && !record.is_decoding {
+        } else if headset.is_talking() && (is_emergency || !record.is_decoding) {
             headset.capture_encoded(end_time, frame.payload.as_bytes(), is_last);
         } else if headset.is_talking() && is_last {
             // Half of a frame leaves room for the codec's lookahead, so no extra frame follows.
@@ -134,7 +178,7 @@ impl Microphone {
         } else if headset.is_talking() || is_first {
             headset.capture(end_time, &frame.samples);
         }
-        burst.has_started_burst |= headset.is_talking();
+        burst.has_started_burst |= headset.is_talking() && !has_other_burst;
         self.captured_until = self.deadline;
         self.deadline = next_deadline;
         if is_last {
@@ -147,6 +191,7 @@ impl Microphone {
         headset.set_talk_mode(now, TalkMode::PushToTalk);
         self.bursts.pop_front();
         self.schedule_next_burst();
+        self.follow_emergency(self.captured_until, headset);
     }
 
     fn schedule_next_burst(&mut self) {

@@ -186,6 +186,13 @@ impl Agent {
                 headset.set_suspected_faults(self.clock.to_local(deadline), suspected);
                 headset.set_device_faults(self.clock.to_local(deadline), detected);
             } else if deadline == self.emergencies.get_deadline() {
+                // The open microphone would cut the wearer's own scheduled speech.
+                if self.config.population.emergency_voice
+                    && self.microphone.has_scheduled_speech()
+                    && self.emergencies.try_postpone_presses(self.microphone.get_deadline() + FRAME)
+                {
+                    continue;
+                }
                 self.emergencies.run_action(
                     self.clock.to_local(now),
                     headset,
@@ -217,6 +224,8 @@ impl Agent {
         while let Some(event) = headset.poll_event() {
             if let quayvox_headset::Event::Alert(alert) = &event {
                 self.emergencies.handle_alert(time, alert, &mut self.recorder.record.emergencies);
+            } else if let quayvox_headset::Event::BurstStarted { .. } = &event {
+                self.microphone.follow_emergency(time, headset);
             } else if let quayvox_headset::Event::TopologyChanged(topology) = &event {
                 self.topology = Some(topology.clone());
             }

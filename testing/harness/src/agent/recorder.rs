@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quayvox_headset::{Cue, Event};
 use quayvox_protocol::datagram::Stamp;
-use quayvox_routing::{Revision, UserId};
+use quayvox_routing::{ChannelId, Revision, UserId};
 use rustc_hash::FxHashMap;
 
 use crate::history::{
@@ -113,7 +113,10 @@ impl Recorder {
 
     /// `captured_at` only selects the frame of the current burst; the schedule gives its time.
     pub fn record_capture(&mut self, stamp: FrameStamp, captured_at: HarnessTime) {
-        let Some(burst) = self.record.bursts.last_mut() else { return };
+        // A press ends an emergency's burst after the next record has begun.
+        let is_same_kind = |channel: ChannelId| channel.is_alert() == stamp.channel.is_alert();
+        let burst = self.record.bursts.iter_mut().rfind(|burst| is_same_kind(burst.channel));
+        let Some(burst) = burst else { return };
         let frame_index =
             (captured_at.micros_since(burst.start) as f64 / burst.frame_period_us).round() as u32;
         match burst.captures.last_mut() {

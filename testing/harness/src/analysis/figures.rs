@@ -8,8 +8,8 @@ use super::statistics::{Distribution, PairCounts, compute_quantiles, compute_rat
 use super::totals::{Totals, get_timeline_step_s};
 use crate::history::{FaultTarget, HeadsetRecord, History};
 use crate::report::{
-    AirtimePercent, AudioCheck, EventReport, GroupReport, HarnessReport, OnTimePercent, Report,
-    TimelineEntry,
+    AirtimePercent, AudioCheck, EmergencyVoicePercent, EventReport, GroupReport, HarnessReport,
+    OnTimePercent, Report, TimelineEntry,
 };
 use crate::time::{FRAME, HarnessTime};
 
@@ -55,6 +55,10 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         violation_examples: totals.violations.get_examples(),
         changes: summarize_changes(index),
         emergency_ms: compute_quantiles(iter_emergency_delays(index)),
+        emergency_voice_percent: EmergencyVoicePercent {
+            crew: totals.emergency_voice[0].compute_percent(),
+            dispatcher: totals.emergency_voice[1].compute_percent(),
+        },
         election_count: history.elections.len(),
         node_recovery_ms: compute_quantiles(history.recoveries.iter().map(|recovery| {
             recovery.interval.end.min(history.finished_at).micros_since(recovery.interval.start)

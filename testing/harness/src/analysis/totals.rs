@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::checkers::audio::{ToneTotals, check_tones};
+use super::checkers::emergency_voice::{check_emergency_floor, count_emergency_pairs};
 use super::checkers::liveness::check_route_liveness;
 use super::checkers::warnings::check_warnings;
 use super::gaps::{GapTotals, Gaps};
@@ -34,6 +35,8 @@ pub(super) struct Totals {
     pub delays_by_time: Vec<Distribution<100>>,
     pub first_frames: PairCounts,
     pub last_frames: PairCounts,
+    /// Of crews, then of dispatchers.
+    pub emergency_voice: [PairCounts; 2],
     pub unreachable_count: u64,
     pub misses: BTreeMap<MissCause, u64>,
     pub gaps: GapTotals,
@@ -87,6 +90,9 @@ impl Totals {
             check_route_liveness(index, route, &mut self.violations);
         }
         self.by_listener.push((listener.spec.site, listener_counts));
+        check_emergency_floor(index, listener, &mut self.violations);
+        self.emergency_voice[usize::from(listener.spec.dispatcher)] +=
+            count_emergency_pairs(index, listener, &routes);
         check_tones(index, listener, &routes, &mut self.tones, &mut self.violations);
     }
 
@@ -186,6 +192,7 @@ impl Totals {
         self.by_listener.extend(other.by_listener);
         self.first_frames += other.first_frames;
         self.last_frames += other.last_frames;
+        add_elementwise(&mut self.emergency_voice, other.emergency_voice);
         self.unreachable_count += other.unreachable_count;
         other
             .misses

@@ -13,6 +13,14 @@ use serde::Serialize;
 pub const ON_SITE_DEADLINE_MS: u64 = 60;
 pub const CROSS_SITE_DEADLINE_MS: u64 = 150;
 
+/// Of the time in which a listener's open emergencies had a transmitting sender, the share in which
+/// the listener played one on time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct EmergencyVoicePercent {
+    pub crew: Option<f64>,
+    pub dispatcher: Option<f64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
     pub scenario: String,
@@ -36,6 +44,7 @@ pub struct Report {
     pub changes: ChangeReport,
     /// From the press of an emergency button until the siren of the site's dispatcher.
     pub emergency_ms: Option<Quantiles>,
+    pub emergency_voice_percent: EmergencyVoicePercent,
     pub election_count: usize,
     /// From a node's restart until it had caught up, or until the end of the run.
     pub node_recovery_ms: Option<Quantiles>,

@@ -101,6 +101,16 @@ impl Report {
             ("Mute, from request", format_quantiles(changes.all_mute_ms)),
             ("Refusal", format_quantiles(changes.refusal_ms)),
             ("Emergency", format_quantiles(self.emergency_ms)),
+            (
+                "Emergency voice",
+                format_figures(
+                    2,
+                    &[
+                        (self.emergency_voice_percent.crew, "% crews"),
+                        (self.emergency_voice_percent.dispatcher, "% dispatchers"),
+                    ],
+                ),
+            ),
             ("Elections", self.election_count.to_string()),
             ("Node recovery", format_quantiles(self.node_recovery_ms)),
             (

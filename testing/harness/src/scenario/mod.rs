@@ -3,6 +3,7 @@
 mod crowded_cell;
 mod event;
 mod generator;
+mod mass_emergency;
 mod network;
 mod overrides;
 mod shares;
@@ -97,6 +98,9 @@ pub struct PopulationConfig {
     /// The duration of one output block of the sound device.
     #[serde(default = "get_default_mix_tick_ms")]
     pub mix_tick_ms: f64,
+    /// An emergency opens its sender's microphone.
+    #[serde(default)]
+    pub emergency_voice: bool,
 }
 
 fn get_default_device_delay_ms() -> f64 {

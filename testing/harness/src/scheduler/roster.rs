@@ -23,6 +23,8 @@ pub(super) struct HeadsetStatus {
     pub off_until: HarnessTime,
     pub roaming_until: HarnessTime,
     pub device_failed_until: HarnessTime,
+    /// When a dispatcher acknowledges its latest emergency.
+    pub emergency_until: HarnessTime,
 }
 
 #[derive(Clone, Copy, PartialEq)]

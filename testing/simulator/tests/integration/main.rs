@@ -6,6 +6,7 @@ mod deadlines;
 mod degraded_relays;
 mod known_issues;
 mod link_change;
+mod mass_emergency;
 mod overloaded_cell;
 mod promises;
 mod recording;

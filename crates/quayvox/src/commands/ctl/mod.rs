@@ -1,6 +1,7 @@
 //! `quayvox ctl`: the command-line client of the HTTPS API.
 
 mod access;
+mod alerts;
 mod audit;
 mod authority;
 mod changes;

@@ -1,6 +1,6 @@
-//! `ctl status`, `ctl quality`, `ctl watch` and `ctl alert`.
+//! `ctl status`, `ctl quality` and `ctl watch`.
 
-use quayvox_api::types::{Alert, ClusterStatus, NodeHealth, NodeLoad, Quality, QualityQuery};
+use quayvox_api::types::{ClusterStatus, NodeHealth, NodeLoad, Quality, QualityQuery};
 use quayvox_api::{Request, StreamExt};
 use quayvox_routing::Role;
 
@@ -25,43 +25,23 @@ pub enum StatusCommand {
     Watch,
     /// List and acknowledge emergency alerts
     #[command(subcommand, after_help = "Example:\n  quayvox ctl alert list")]
-    Alert(AlertCommand),
-}
-
-#[derive(clap::Subcommand)]
-pub enum AlertCommand {
-    /// List active and recently acknowledged alerts
-    #[command(after_help = "Example:\n  quayvox ctl alert list")]
-    List {
-        /// Also list the alerts acknowledged after this time; local unless it has a UTC offset
-        #[arg(long, value_name = "TIME", value_parser = super::audit::parse_local_time)]
-        since: Option<quayvox_api::jiff::Timestamp>,
-    },
-    /// Acknowledge an alert, which tells its sender and stops its repetition
-    #[command(after_help = "Example:\n  quayvox ctl alert acknowledge 12-9f3c41d07be2a655")]
-    Acknowledge { id: String },
+    Alert(super::alerts::AlertCommand),
 }
 
 pub async fn run_command(command: StatusCommand, context: &Context) -> anyhow::Result<()> {
-    let request = match command {
+    match command {
         StatusCommand::Status => {
-            return context.print_value(&context.get_client().get_status().await?, format_status);
+            context.print_value(&context.get_client().get_status().await?, format_status)
         }
         StatusCommand::Quality { window_s } => {
             let query = QualityQuery { window_s: Some(window_s) };
             let request = Request::get("/v1/quality").with_query(&query).allow_stale(true);
             let client = super::history::create_client(context).await?;
-            return context.print_value(&client.fetch_json(request).await?, format_quality);
+            context.print_value(&client.fetch_json(request).await?, format_quality)
         }
-        StatusCommand::Watch => return watch_board(context).await,
-        StatusCommand::Alert(AlertCommand::List { since }) => {
-            Request::get("/v1/alerts").with_query(&quayvox_api::types::AlertQuery { since })
-        }
-        StatusCommand::Alert(AlertCommand::Acknowledge { id }) => {
-            Request::post_json("/v1/alerts/acknowledge", &quayvox_api::types::AlertRequest { id })
-        }
-    };
-    context.print_response(request.allow_stale(true), |alerts: &Vec<_>| format_alerts(alerts)).await
+        StatusCommand::Watch => watch_board(context).await,
+        StatusCommand::Alert(command) => super::alerts::run_command(command, context).await,
+    }
 }
 
 async fn watch_board(context: &Context) -> anyhow::Result<()> {
@@ -203,14 +183,4 @@ fn format_quality(quality: &Quality) -> String {
         format!("No record from {from} until {until}: this control node was not running.")
     }));
     sections.join("\n\n")
-}
-
-fn format_alerts(alerts: &[Alert]) -> String {
-    let rows = alerts.iter().cloned().map(|alert| {
-        let acknowledged_by = format_optional(alert.acknowledged_by);
-        let raised =
-            format_time(alert.raised_at) + if alert.provisional { " or earlier" } else { "" };
-        [alert.id, raised, alert.user_name, alert.site, acknowledged_by]
-    });
-    format_table(["ID", "RAISED", "USER", "SITE", "ACKNOWLEDGED BY"], rows)
 }

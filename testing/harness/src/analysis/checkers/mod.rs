@@ -4,6 +4,7 @@ pub mod alerts;
 pub mod audio;
 pub mod durability;
 pub mod effect;
+pub mod emergency_voice;
 pub mod liveness;
 pub mod playout;
 pub mod recording;

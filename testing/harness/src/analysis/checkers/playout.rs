@@ -43,7 +43,7 @@ pub fn check_playout(
     let mut frames: Vec<PlayedFrame> =
         Vec::with_capacity(runs.iter().map(|run| run.count_frames() as usize).sum());
     for run in runs {
-        let route_check = check_route(&index.model, listener.record, run);
+        let route_check = check_route(index, listener, run);
         for (key, played_at) in talker.resolve_run(run).zip(run.iter_play_times()) {
             let channel = run.first_stamp.channel;
             let Some(key) = key.filter(|key| talker.get_burst(key.burst_index).channel == channel)

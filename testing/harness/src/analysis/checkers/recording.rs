@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use quayvox_routing::UserId;
+use quayvox_routing::{ChannelId, UserId};
 
 use crate::analysis::statistics::Violations;
 use crate::history::{BurstRecord, CaptureRun, DeviceKind, History, StoredBurst};
@@ -19,6 +19,10 @@ pub fn check_recording(history: &History, violations: &mut Violations) {
     let Some(recording) = &history.recording else { return };
     let channels = &history.population.channels;
     let is_recorded = |id| channels.iter().any(|channel| channel.id == id && channel.recorded);
+    // An emergency is recorded if a channel of its sender is. A scenario's groups may differ in that.
+    let is_always_recorded = channels.iter().all(|channel| channel.recorded);
+    let must_store = |id: ChannelId| is_recorded(id) || id.is_alert() && is_always_recorded;
+    let may_store = |id: ChannelId| is_recorded(id) || id.is_alert();
     let mut streams = BTreeMap::<_, Vec<(usize, &StoredBurst)>>::new();
     for (index, burst) in recording.bursts.iter().enumerate() {
         streams.entry((burst.talker, burst.stream)).or_default().push((index, burst));
@@ -27,7 +31,7 @@ pub fn check_recording(history: &History, violations: &mut Violations) {
     let mut played_counts = BTreeMap::<_, u32>::new();
     for listener in &history.headsets {
         for run in &listener.plays {
-            let (first, must_be_stored) = (run.first_stamp, is_recorded(run.first_stamp.channel));
+            let (first, must_be_stored) = (run.first_stamp, must_store(run.first_stamp.channel));
             let bursts = streams.get(&(first.talker, first.stream)).map_or(&[][..], |list| list);
             for (offset, played_at) in (0..).zip(run.iter_play_times()) {
                 let stamp = first.advance_sequence(offset);
@@ -58,7 +62,7 @@ pub fn check_recording(history: &History, violations: &mut Violations) {
     for (index, burst) in recording.bursts.iter().enumerate() {
         if burst.has_audio
             && (!channels.iter().any(|channel| channel.recorded)
-                || captures.iter_runs(burst).any(|(_, run)| !is_recorded(run.first_stamp.channel)))
+                || captures.iter_runs(burst).any(|(_, run)| !may_store(run.first_stamp.channel)))
         {
             violations.record_violation(Recording, || {
                 format!("{burst:?} has audio of an unrecorded channel")

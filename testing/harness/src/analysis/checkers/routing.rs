@@ -1,15 +1,17 @@
 //! A listener never plays a talker who is muted, or not routed to it, at its applied version.
 
-use crate::analysis::model::{Right, RoutingModel};
-use crate::history::{HeadsetRecord, PlayRun};
+use super::emergency_voice::check_emergency_route;
+use crate::analysis::index::{HistoryIndex, IndexedHeadset};
+use crate::analysis::model::Right;
+use crate::history::PlayRun;
 
 /// Returns why `listener` was not allowed to play `run`.
 pub fn check_route(
-    model: &RoutingModel,
-    listener: &HeadsetRecord,
+    index: &HistoryIndex,
+    headset: &IndexedHeadset,
     run: &PlayRun,
 ) -> Result<(), String> {
-    let stamp = run.first_stamp;
+    let (model, listener, stamp) = (&index.model, headset.record, run.first_stamp);
     let view = run.view_index.and_then(|index| listener.views.get(index as usize));
     let revision = view.ok_or("the listener has no view")?.revision;
     if stamp.talker == listener.user {
@@ -17,6 +19,9 @@ pub fn check_route(
     }
     if stamp.grant.lineage != revision.lineage {
         return Err(format!("the grant is {}, and the view is {revision}", stamp.grant));
+    }
+    if let Some(sender) = stamp.channel.get_alert_sender() {
+        return check_emergency_route(index, (headset, revision), sender, run);
     }
     if model.find_start(listener.user, Right::Listen(stamp.channel), revision).is_none() {
         return Err(format!("the listener is not in channel {} at {revision}", stamp.channel));

@@ -51,6 +51,9 @@ impl TalkChecker<'_> {
                 return self.check_successor(channel, revision);
             }
             TalkEvent::BurstStarted => self.target = self.announced,
+            TalkEvent::Sent { channel }
+                if channel == ChannelId::from_alert_sender(self.record.user)
+                    && !self.record.emergencies.presses.is_empty() => {}
             TalkEvent::Sent { channel } if Some(channel) != self.target => {
                 return Err(format!("sent on channel {channel}, but announced {:?}", self.target));
             }

@@ -144,7 +144,9 @@ fn list_supervised_periods(index: &HistoryIndex, route: &Route) -> Vec<(ChannelI
     {
         let (start, burst_index) = (frames[0].played_at, frames[0].key.burst_index);
         let channel = route.talker.get_burst(burst_index).channel;
-        if !history.scenario.channel_groups[index.channels[&channel].group_index].safety_critical
+        if channel.is_alert()
+            || !history.scenario.channel_groups[index.channels[&channel].group_index]
+                .safety_critical
             || periods.last().is_some_and(|(_, period)| period.contains(start))
         {
             continue;

@@ -80,3 +80,43 @@ fn a_link_alarm_excuses_a_lost_alert_only_if_every_relay_has_lost_its_routes() {
     assert_eq!(count_with(DISPATCHER, [DiskMode::Stale, DiskMode::Rebooted]), 1);
     assert_eq!(count_with(REMOTE_LISTENER, [DiskMode::Empty; 2]), 1);
 }
+
+/// Makes the burst of `talker` the voice of that user's emergency, in which `listener` plays `frames`.
+fn play_emergency(history: &mut History, [talker, listener]: [UserId; 2], frames: Range<u32>) {
+    let channel = ChannelId::from_alert_sender(talker);
+    let build_stamp = |index| FrameStamp { talker, channel, ..build_stamp(index) };
+    let burst = BurstRecord::new(channel, get_time(0), 20_000.0);
+    history.get_headset(talker).bursts = vec![BurstRecord { frame_count: FRAME_COUNT, ..burst }];
+    history.record_frames(talker, 0..FRAME_COUNT, |recorder, index| {
+        recorder.record_capture(build_stamp(index), get_time(index))
+    });
+    history.record_frames(listener, frames, |recorder, index| {
+        recorder.record_play(build_stamp(index), get_time(index) + PLAYOUT_DELAY)
+    });
+}
+
+#[test]
+fn a_listener_must_play_one_emergency_at_a_time() {
+    for (second_start, expected) in [(100, 0), (90, 1)] {
+        let mut history = build_silent_history();
+        play_emergency(&mut history, [TALKER, LOCAL_LISTENER], 0..100);
+        play_emergency(&mut history, [REMOTE_LISTENER, LOCAL_LISTENER], second_start..200);
+        assert_eq!(count_violations(&history), expected);
+    }
+}
+
+#[test]
+fn an_emergency_is_not_heard_by_an_outsider_or_after_a_mute() {
+    let count_unrouted = |listener, is_muted| {
+        let mut history = build_silent_history();
+        if is_muted {
+            history.add_change(1..2, build_mute(true), acknowledge_version(3));
+            history.apply_view(listener, 3, 3);
+        }
+        play_emergency(&mut history, [TALKER, listener], 10..20);
+        analyze(&history).violations[&ViolationKind::Unrouted]
+    };
+    assert_eq!(count_unrouted(LOCAL_LISTENER, false), 0);
+    assert_eq!(count_unrouted(NONMEMBER, false), 10);
+    assert_eq!(count_unrouted(LOCAL_LISTENER, true), 10);
+}

@@ -1,0 +1,30 @@
+//! Where an emergency is. Consoles and `ctl` group alerts by the result.
+
+use quayvox_protocol::access::{Alert, format_bssid};
+use quayvox_routing::{SiteId, UserId};
+
+use super::NodeState;
+
+impl NodeState {
+    /// Returns the site at which the sender of an open `alert` is, or else that of the press.
+    pub fn find_alert_site(&self, alert: &Alert) -> SiteId {
+        let session = self.soft.iter_sessions(UserId(alert.id.user)).next();
+        session.filter(|_| alert.is_open()).map_or(SiteId(alert.site), |session| session.site)
+    }
+
+    /// Returns the name of the most exact known location of `alert`. It outlasts the sender's
+    /// connection. The audit log has only the site, so an acknowledged alert has nothing more exact.
+    pub fn describe_alert_place(&self, alert: &Alert) -> String {
+        let (sender, site) = (UserId(alert.id.user), self.find_alert_site(alert));
+        let device = self.snapshot.users.get(&sender).and_then(|user| user.device);
+        let sightings = device.into_iter().chain([sender]);
+        let sighting = (sightings.filter_map(|user| self.soft.sightings.find_sighting(user)))
+            .max_by_key(|sighting| sighting.time)
+            .filter(|sighting| alert.is_open() && sighting.site == site);
+        let site = self.get_site_name(site);
+        match sighting.and_then(|sighting| sighting.bssid) {
+            Some(bssid) => format!("{site}, access point {}", format_bssid(bssid)),
+            None => site,
+        }
+    }
+}

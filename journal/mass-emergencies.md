@@ -1,0 +1,45 @@
+# Mass emergencies
+
+## Problem
+
+An explosion makes hundreds of fall sensors and buttons raise an emergency at once. On real processes, 500 presses in 10 s took a relay's coordinator from
+1% to 58% of a core, and 2,000 left most with no dispatcher after 22 s. Half of the profile was `AlertRoutes::extend_snapshot`. Reading the path found more of
+the same kind. With N open alerts, each press, acknowledgement and log confirmation cost:
+
+| Where | Work | Now |
+| --- | --- | --- |
+| Relay: routes | Rebuilt all N channels, and copied each member's user record. So did every routing change | Rebuilds the channels of the changed senders. A routing change copies its own channels into the forwarding snapshot, and finds the affected senders in an index |
+| Relay: a dispatcher's session | Compared two lists of N channels, N² steps, in the coordinator and again in the forwarder | A persistent map, whose difference skips shared nodes; one instruction for each change |
+| Relay: audience | Visited every session twice, for dispatchers and for a newer revision | An index of dispatchers, and an upper bound of the sessions' revisions |
+| Relay: disk | Encoded and wrote all alerts, and up to 4,096 archived ones, as one entry | One entry for each alert |
+| Headset | Rebuilt routes of N channels, with a search of N alerts for each; timers scanned all alerts | The routes list 16, and those in use; timers are ordered sets |
+| Control node | Formatted every id to find one, and returned all alerts. The board sent all alerts in each frame | A lookup. A group's response, and the console's stream, have only the changed alerts |
+| Console | Filtered all alerts for each sender, and made a row for each | One pass; a row for each place |
+
+What remains linear in N runs on a timer, not for an event: the relay's maintenance four times a second, a holder's repeated offer every 10 s, and the board's frame.
+
+## Which voice a listener gets
+
+Each sender's microphone is open for 10 s, and alert channels have priority, so no talker limit applied: a dispatcher would have been sent 100,000 frames a second.
+The choice must therefore be the relay's, and the headset must apply it too, because it has two relays.
+
+| Option | Result |
+| --- | --- |
+| The coordinator subscribes a session to a few channels | It does not see who speaks, so an unconscious sender would exclude one who calls for help. Not built |
+| The ordinary `TalkerLimiter` with one slot: the loudest, then the earliest | Relays agree without messages. But the earliest of many is the one about to end, so a dispatcher would hear only last syllables, and a louder sender would cut a sentence. Not built |
+| The headset chooses, and tells its relays | It can only choose among those that it is sent, so the relay needs a rule anyway. Kept only for the answered emergency |
+| **A floor for each listener, which a channel keeps until its burst ends or a higher rank speaks** | Kept. The forwarder and the headset run the same type |
+
+A floor depends on the order of arrival, so two relays can choose differently. The standby then sends only a burst's first frames, but would answer the headset's NACKs for
+the rest. So a repair does not renew the headset's floor, which passes to the primary's choice after 200 ms. That pause between two senders is the dispatcher's missing 5%.
+
+## Groups
+
+A group is acknowledged by the ids that the dispatcher was shown, never by the place's name, which would also silence an emergency that nobody has seen.
+The place comes from the headset's last statistics, so the alert's wire format is unchanged, and it outlasts a destroyed headset. A group's row keeps its
+buttons: its count changes 20 times a second, and a button that is replaced between a press and a release gets no click.
+
+## The harness
+
+The first run had a p99 of 1.9 s with idle relays. The scheduler drew senders with replacement, so 2,000 presses came from about 1,400 users, and a headset defers a second
+press by up to 2 s while the first one's siren sounds. It now draws 2,000 different users, which is the heavier load.

@@ -80,6 +80,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [A lost microphone or earpiece is a drop-out](device-faults.md)
 - [Emergency voice](emergency-voice.md)
 - [Mass emergencies](mass-emergencies.md)
+- [An index and checkpoints for questions about the past](history-index.md)
 - [The talk selection](talk-selection.md)
 - [Requests from headsets, calls and the device lock](headset-requests.md)
 - [False signals in a headset's first seconds](headset-start.md)

@@ -3,6 +3,8 @@
 shift-change [COUNT]  the page's latencies with COUNT users, during scenarios/shift-change.toml
 idle [COUNT]          each feature's time in the page, the API and ctl, with no voice load
 streams COUNT         that scenario's on-time share with COUNT open consoles
+large-board           the first view and a mute, with 25,000 of 90,000 users online
+mass-emergency        the page's longest frame and a group's acknowledgement, with 2,000 open
 revocation            how soon a revocation and a mute silence a headset
 """
 
@@ -44,14 +46,14 @@ TONE_BLOCK = [cmath.rect(1, cmath.tau * index / 20) for index in range(240)]
 
 
 @contextmanager
-def run_shift_change(
-    directory: Path, options: list[str]
+def run_load_test(
+    directory: Path, options: list[str], scenario: Path = SCENARIO
 ) -> Iterator[tuple[Cluster, subprocess.Popen[str]]]:
     """Yields the cluster and the load test's process, once the headsets are connected."""
     outputs = [f"--write-cluster={directory}/cluster.json", f"--report={directory}/report.json"]
-    command = [QUAYVOX, "loadtest", str(SCENARIO), *options, *outputs]
+    command = [QUAYVOX, "loadtest", str(scenario), *options, *outputs]
     with run_process(*command, stdout=subprocess.DEVNULL) as process:
-        wait_until(lambda: (directory / "cluster.json").exists() or process.poll(), timeout_s=120)
+        wait_until(lambda: (directory / "cluster.json").exists() or process.poll(), timeout_s=300)
         yield Cluster(directory), process
 
 
@@ -62,7 +64,7 @@ def measure_shift_change(directory: Path, user_count: int, options: list[str]) -
         f"--data-dir={directory}/data",
         *options,
     ]
-    with launch_browser() as browser, run_shift_change(directory, options) as (cluster, _):
+    with launch_browser() as browser, run_load_test(directory, options) as (cluster, _):
         time.sleep(PEAK_START_S)
         start_time, start_version = time.monotonic(), cluster.call_api("/v1/status")["version"]
         benchmark = Benchmark(cluster, browser)
@@ -76,6 +78,32 @@ def measure_shift_change(directory: Path, user_count: int, options: list[str]) -
         "changes_per_s": round((status["version"] - start_version) / elapsed_s),
         "roster_at_s": round(PEAK_START_S + elapsed_s),
     }
+
+
+def measure_large_board(directory: Path, options: list[str]) -> dict[str, Any]:
+    scenario = REPOSITORY / "tools/large_board.toml"
+    with launch_browser() as browser, run_load_test(directory, options, scenario) as (cluster, _):
+        time.sleep(PEAK_START_S)
+        benchmark = Benchmark(cluster, browser)
+        benchmark.measure_board()
+        benchmark.measure_mute()
+        online_user_count = cluster.call_api("/v1/status")["online_user_count"]
+    return {**benchmark.summarize_samples(), "online_user_count": online_user_count}
+
+
+def measure_mass_emergency(directory: Path, options: list[str]) -> dict[str, Any]:
+    """No headset acknowledges an emergency."""
+    scenario = REPOSITORY / "scenarios/limits/mass-emergency.toml"
+    settings = ["duration_s=90", "events.0.at_s=5", "events.0.for_s=80"]
+    options = [*(f"--set={setting}" for setting in settings), *options]
+    with launch_browser() as browser, run_load_test(directory, options, scenario) as (cluster, _):
+        benchmark = Benchmark(cluster, browser)
+        with benchmark.open_board() as page:
+            page.locator(".alert").first.wait_for()
+            benchmark.measure_frames(page, duration_s=12)
+            open_count = len(cluster.call_api("/v1/alerts"))
+            benchmark.measure_group_acknowledgement(page)
+    return {**benchmark.summarize_samples(), "open_count": open_count}
 
 
 def measure_idle(directory: Path, user_count: int) -> dict[str, Any]:
@@ -165,7 +193,7 @@ def measure_streams(directory: Path, stream_count: int, options: list[str]) -> d
 
     with (
         ThreadPoolExecutor(stream_count + 1) as executor,
-        run_shift_change(directory, options) as (cluster, process),
+        run_load_test(directory, options) as (cluster, process),
     ):
         futures = [executor.submit(follow_stream) for _ in range(stream_count)]
         process.wait()
@@ -184,7 +212,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("mode", choices=["shift-change", "idle", "streams", "revocation"])
+    parser.add_argument(
+        "mode",
+        choices=["shift-change", "idle", "streams", "large-board", "mass-emergency", "revocation"],
+    )
     parser.add_argument("count", type=int, nargs="?", default=0)
     parser.add_argument("--time-scale", type=float, help="shortens the scenario of `streams`")
     parser.add_argument("--set", action="append", default=[], help="as in `quayvox loadtest`")
@@ -193,6 +224,10 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         if arguments.mode == "idle":
             result = measure_idle(Path(directory), arguments.count or 9000)
+        elif arguments.mode == "large-board":
+            result = measure_large_board(Path(directory), options)
+        elif arguments.mode == "mass-emergency":
+            result = measure_mass_emergency(Path(directory), options)
         elif arguments.mode == "revocation":
             result = measure_revocation(Path(directory))
         elif arguments.mode == "streams":

@@ -33,6 +33,12 @@ CLICK_TIMER = """async (button, selectors) => {
   return (await Promise.all(selectors.map(waitForPaint))).map((time) => time - start);
 }"""
 
+FRAME_TIMER = """async (durationMs) => {
+  const times = [performance.now()];
+  while (times.at(-1) - times[0] < durationMs) times.push(await waitForPaint("body"));
+  return times.slice(1).map((time, index) => time - times[index]);
+}"""
+
 
 class Benchmark:
     def __init__(self, cluster: Cluster, browser: Browser) -> None:
@@ -88,6 +94,43 @@ class Benchmark:
                 self.record_sample("talker_ms", page.evaluate("talkTime") - press_time_ms)
                 headset.send_command("release")
                 page.locator(selector).wait_for(state="detached")
+
+    def measure_frames(self, page: Page, duration_s: float) -> None:
+        """The time between two frames bounds the page's reaction to a click."""
+        for interval_ms in page.evaluate(FRAME_TIMER, duration_s * 1000):
+            self.record_sample("frame_ms", interval_ms)
+
+    def measure_mute(self) -> None:
+        """Times another dispatcher's request, until the frame that shows its result."""
+        name = "0 mute probe"
+        self.cluster.apply_operations(
+            {"op": "add_channel", "name": name},
+            {"op": "add_user", "name": name},
+            {"op": "join", "user": name, "channel": name},
+        )
+        with self.open_board() as page:
+            page.locator("[type=search]").fill(name)
+            for operation, state in PRESS_COUNT * [("mute", ":is"), ("unmute", ":not")]:
+                page.evaluate(
+                    "(selector) => { window.muteTime = waitForPaint(selector).then(Date.now) }",
+                    f'[aria-label="{name}"] .member{state}([data-state*=muted])',
+                )
+                request_time_ms = time.time() * 1000
+                body = {"operations": [{"op": operation, "user": name}]}
+                self.cluster.call_api("/v1/changes", body)
+                self.record_sample("mute_request_ms", time.time() * 1000 - request_time_ms)
+                self.record_sample("mute_shown_ms", page.evaluate("muteTime") - request_time_ms)
+                time.sleep(0.13)
+            page.locator("[type=search]").fill("")
+            self.measure_frames(page, duration_s=5)
+
+    def measure_group_acknowledgement(self, page: Page) -> None:
+        page.get_by_role("button", name="Acknowledge all").first.click()
+        selector = '.attention [aria-label^="acknowledged at"]'
+        (closed_ms,) = self.time_click(
+            page, "Acknowledge all", f"body:not(:has(dialog)) {selector}"
+        )
+        self.record_sample("group_acknowledgement_ms", closed_ms)
 
     def time_click(self, page: Page, label: str, *selectors: str) -> list[float]:
         """Returns the milliseconds from the click to the frame that shows each of `selectors`."""

@@ -5,10 +5,12 @@ mod administration_archive;
 mod analysis;
 mod archive_verification;
 mod audit_archive;
+mod audit_indexer;
 mod authorities;
 mod backup;
 mod board;
 mod check_requests;
+mod checkpoints;
 mod cluster_clock;
 mod driver;
 #[cfg(test)]
@@ -182,6 +184,10 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     tracing::info!(name = &*node.name, %api_listen, is_disk_current, "control node started");
     let archived_server = server.clone();
     runtime.spawn_blocking(|| audit_archive::archive_old_records(archived_server));
+    let indexed_server = server.clone();
+    std::thread::Builder::new()
+        .name("audit-index".into())
+        .spawn(|| audit_indexer::index_periodically(indexed_server))?;
     let credentials_path = config.credentials.clone();
     runtime.spawn(route_archive_backfill::backfill_periodically(server.clone(), credentials_path));
     runtime

@@ -36,6 +36,7 @@ pub struct NodeState {
     pub clock: crate::cluster_clock::ClusterClock,
     pub unlogged_alerts: quayvox_control::UnloggedAlerts,
     pub snapshot_cache: SnapshotCache,
+    pub topic_index: std::sync::Arc<crate::analysis::topic_index::TopicIndex>,
     pub transport: Statistics,
     /// From the credentials file; it names the nodes while the disk is empty.
     pub seed_topology: Arc<Topology>,

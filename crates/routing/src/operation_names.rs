@@ -12,7 +12,7 @@ pub enum NameUse {
 }
 
 /// Equal for all spellings of a name or number, and for the qualified names of namesakes.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NameKey(u8, String);
 
 impl NameKey {

@@ -1,18 +1,19 @@
 //! Selects the operations that concern some users and channels, under any of their names.
 
 use std::cell::LazyCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use quayvox_api::types;
-use quayvox_control::AuditRecord;
+use quayvox_control::{AuditRecord, AuditSegment};
 use quayvox_routing::{
-    Change, EntityKind, NameUse, Operation, Revision, TextSearch, fold_name, fold_reference,
-    qualify_name,
+    Change, EntityKind, NameKey, NameUse, Operation, Revision, TextSearch, fold_name,
+    fold_reference, qualify_name,
 };
 
 use super::audit_reader::AuditReader;
 use super::name_history::EntityHistory;
+use super::topic_index::{SegmentTopics, Topic};
 use crate::state::NodeState;
 
 #[derive(Default)]
@@ -78,6 +79,38 @@ impl AuditFilter {
                     if former_channels.contains(&fold_name(&removal.channel)))
         });
         described.filter(|described| described.operation_count > 0)
+    }
+
+    /// Returns a predicate that is false for a segment in which `describe_matches` finds nothing.
+    pub fn build_segment_filter<'a>(
+        &'a self,
+        reader: &AuditReader,
+        topics: &'a SegmentTopics,
+    ) -> impl Fn(&AuditSegment) -> bool + use<'a> {
+        let keys = self.aliases.keys().map(|(kind, name)| NameKey::new(*kind, name));
+        let selected = keys.map(Topic::Reference).chain([Topic::UnlistedMembers]);
+        let selected = Vec::from_iter(selected.map(Topic::compute_hash));
+        let (mut releases, release) = (BTreeSet::new(), [Topic::Release.compute_hash()]);
+        if reader
+            .state
+            .audit
+            .get_segments()
+            .iter()
+            .any(|segment| topics.has_any_topic(segment, &release))
+        {
+            let own = reader.get_former_holders().iter_releases().filter(|(_, name)| {
+                self.aliases.contains_key(&(EntityKind::User, fold_reference(name)))
+            });
+            releases.extend(own.map(|(revision, _)| revision));
+        }
+        move |segment| {
+            self.search.is_some()
+                || topics.has_any_topic(segment, &selected)
+                || releases
+                    .range(segment.get_base_revision()..=segment.get_last_revision())
+                    .next()
+                    .is_some()
+        }
     }
 
     fn has_alias(&self, kind: EntityKind, name: &str, record: &AuditRecord) -> bool {

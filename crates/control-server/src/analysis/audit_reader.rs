@@ -8,7 +8,7 @@ use quayvox_control::AuditRecord;
 use quayvox_routing::{Operation, describe_operation};
 
 use super::audit_format::describe_annotated_record;
-use super::holders::{FormerHolders, HoldingChange, get_released_name};
+use super::holders::{FormerHolders, HoldingChange, collect_holding_changes, get_released_name};
 use super::name_history::{EntityHistory, NameChangeCache};
 use super::segment_cache::SegmentCache;
 use crate::state::NodeState;
@@ -20,6 +20,13 @@ const CANCELLATION_PREFIX: &str = "cancel scheduled change ";
 pub struct AuditCache {
     name_changes: NameChangeCache,
     holding_changes: SegmentCache<HoldingChange>,
+}
+
+impl AuditCache {
+    pub fn load_segments(&self, state: &NodeState) {
+        self.name_changes.load_segments(state);
+        self.holding_changes.collect_chunks(state, collect_holding_changes);
+    }
 }
 
 /// Derives each kind of fact when a record first needs it.
@@ -45,11 +52,14 @@ impl<'a> AuditReader<'a> {
     /// Returns the name of the user whom `operation` of `record` has taken a pooled device from.
     pub fn find_former_holder(&self, record: &AuditRecord, operation: &Operation) -> Option<&str> {
         let device = get_released_name(operation)?;
-        let holders = self.former_holders.get_or_init(|| {
+        self.get_former_holders().find_holder(record.get_revision(), device)
+    }
+
+    pub fn get_former_holders(&self) -> &FormerHolders {
+        self.former_holders.get_or_init(|| {
             let cache = &self.cache.holding_changes;
             FormerHolders::from_audit_log(self.state, cache, self.get_histories())
-        });
-        holders.find_holder(record.get_revision(), device)
+        })
     }
 
     /// Returns the suffix of the text of `operation` that names its former holder, if any.

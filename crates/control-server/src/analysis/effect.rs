@@ -13,7 +13,7 @@ pub fn create_tracker(state: &NodeState, version: Version) -> Option<EffectTrack
     let revision = state.resolve_version(version);
     if state.snapshot.recovery.replaced_revisions.contains_key(&revision) {
         return Some(EffectTracker::from_restore(
-            &state.rebuild_revision(revision)?,
+            &state.snapshot_cache.rebuild_snapshot(state, revision)?,
             &state.evidence,
         ));
     }

@@ -31,7 +31,7 @@ pub struct HoldingChange {
     is_removal: bool,
 }
 
-fn collect_holding_changes(record: &AuditRecord) -> Vec<HoldingChange> {
+pub fn collect_holding_changes(record: &AuditRecord) -> Vec<HoldingChange> {
     let operations = record.delta.decode_change().unwrap_or_default().operations;
     Vec::from_iter(operations.iter().filter_map(|operation| {
         Some(HoldingChange {
@@ -150,6 +150,11 @@ impl FormerHolders {
             }
         }
         Self(former_holders)
+    }
+
+    /// Yields each revision that has taken a device, with the name of its holder.
+    pub fn iter_releases(&self) -> impl Iterator<Item = (Revision, &str)> {
+        self.0.iter().map(|((revision, _), name)| (*revision, &**name))
     }
 
     pub fn find_holder(&self, revision: Revision, device: &str) -> Option<&str> {

@@ -14,7 +14,9 @@ pub mod name_ids;
 pub mod name_translator;
 pub mod safety;
 mod segment_cache;
+pub mod topic_index;
 pub mod undo;
+mod undo_projection;
 
 pub fn to_timestamp(unix_ms: i64) -> jiff::Timestamp {
     jiff::Timestamp::from_millisecond(unix_ms).unwrap_or_default()

@@ -95,6 +95,10 @@ impl EntityHistory {
 pub struct NameChangeCache(SegmentCache<NameChange>);
 
 impl NameChangeCache {
+    pub fn load_segments(&self, state: &State) {
+        self.0.collect_chunks(state, collect_name_changes);
+    }
+
     /// Returns the history of each entity that the audit log adds, renames or removes.
     pub fn collect_histories(&self, state: &State) -> Vec<EntityHistory> {
         let chunks = self.0.collect_chunks(state, collect_name_changes);

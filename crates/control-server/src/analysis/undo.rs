@@ -11,6 +11,8 @@ use quayvox_routing::{
 
 use super::name_ids::{NameIds, Reference};
 use super::name_translator::{NameTranslator, affects_names};
+use super::topic_index::{Topic, list_defined_names};
+use super::undo_projection::replay_related_changes;
 use crate::state::NodeState;
 
 /// Gives `inverse`, the operations that revert `record`, the current names of their entities.
@@ -25,16 +27,12 @@ pub fn translate_inverse(
         references.map(|Reference { kind, name, .. }| NameKey::new(kind, name)),
     );
     let revision = record.get_revision();
-    let is_related = |operation: &Operation| {
-        let mut keys = operation.list_changed_names();
-        if let Operation::UpdateUser(_) | Operation::UpdateChannel(_) = operation {
-            operation.visit_names(|kind, _, name| keys.push(NameKey::new(kind, name)));
-        }
-        keys.iter().any(|key| names.contains(key))
-    };
-    let unrelated_records = iter_later_changes(state, record)
-        .take_while(|operations| !operations.iter().any(is_related));
-    if revision.version.0 + unrelated_records.count() as u64 == state.snapshot.revision.version.0 {
+    let is_related =
+        |operation: &Operation| list_defined_names(operation).iter().any(|key| names.contains(key));
+    if has_all_later_records(state, record)
+        && !iter_later_changes(state, record, names.iter().cloned().map(Topic::Definition))
+            .any(|operations| operations.iter().any(is_related))
+    {
         return Ok(());
     }
     let snapshot = state.snapshot_cache.rebuild_snapshot(state, revision);
@@ -46,11 +44,33 @@ pub fn translate_inverse(
     inverse.iter_mut().try_for_each(|operation| translator.translate_operation(operation))
 }
 
+/// Returns whether the audit log has a record of each version after `record`.
+fn has_all_later_records(state: &NodeState, record: &AuditRecord) -> bool {
+    let revision = record.get_revision();
+    let segments = state.audit.get_segments().iter();
+    let sealed_counts =
+        segments.filter(|segment| segment.get_last_revision() > revision).map(|segment| {
+            segment.get_last_revision().version.0
+                - segment.get_base_revision().max(revision).version.0
+        });
+    let tail = state.audit.iter_selected(|_| false).filter(|later| later.get_revision() > revision);
+    revision.version.0 + sealed_counts.sum::<u64>() + tail.count() as u64
+        == state.snapshot.revision.version.0
+}
+
+/// Yields the operations of each change after `record` that may have one of `topics`.
 fn iter_later_changes(
     state: &NodeState,
     record: &AuditRecord,
+    topics: impl Iterator<Item = Topic>,
 ) -> impl Iterator<Item = Vec<Operation>> {
-    let records = state.audit.iter_from(record.get_revision()).skip(1);
+    let (revision, hashes) =
+        (record.get_revision(), Vec::from_iter(topics.map(Topic::compute_hash)));
+    let index = state.topic_index.load_segments(state);
+    let records = state.audit.iter_selected(move |segment| {
+        segment.get_last_revision() > revision && index.has_any_topic(segment, &hashes)
+    });
+    let records = records.filter(move |later| later.get_revision() > revision);
     records.map(|later| later.delta.decode_change().unwrap_or_default().operations)
 }
 
@@ -109,11 +129,14 @@ fn find_repeated_operation(
 ) -> Option<String> {
     let names = inverse.iter().filter_map(Operation::get_user_name);
     let keys = BTreeSet::from_iter(names.map(|name| NameKey::new(EntityKind::User, name)));
-    iter_later_changes(state, record).find_map(|operations| {
-        let mut references = Reference::collect_from(&operations).into_iter();
-        let user = references.find(|item| keys.contains(&NameKey::new(item.kind, item.name)))?;
-        Some(format!("user {:?}", user.name))
-    })
+    iter_later_changes(state, record, keys.iter().cloned().map(Topic::Reference)).find_map(
+        |operations| {
+            let mut references = Reference::collect_from(&operations).into_iter();
+            let user =
+                references.find(|item| keys.contains(&NameKey::new(item.kind, item.name)))?;
+            Some(format!("user {:?}", user.name))
+        },
+    )
 }
 
 /// Describes the first user or channel on which `inverse`, the operations that revert `record`,
@@ -140,30 +163,42 @@ pub fn find_undo_conflict(
         }
     });
     let suspect = suspect.or_else(|| find_repeated_operation(state, record, inverse))?;
-    replay_later_changes(state, record).unwrap_or(Some(suspect))
+    replay_later_changes(state, record, true).unwrap_or(Some(suspect))
 }
 
 /// The audit log lacks a version, as after a recovery from a relay's snapshot.
-struct IncompleteHistory;
+#[derive(Debug)]
+pub(super) struct IncompleteHistory;
 
 /// Checks each later version, because a change that was reverted and repeated is a conflict too.
-fn replay_later_changes(
+/// Without `allows_projection`, it replays the whole rest of the log.
+pub(super) fn replay_later_changes(
     state: &NodeState,
     record: &AuditRecord,
+    allows_projection: bool,
 ) -> Result<Option<String>, IncompleteHistory> {
     let before = state.snapshot_cache.rebuild_snapshot(state, record.delta.get_base_revision());
     let before = before.ok_or(IncompleteHistory)?;
     let Applied { mut snapshot, affected, .. } =
         before.apply_delta(&record.delta).or(Err(IncompleteHistory))?;
     let undone = UndoneChange { before, after: snapshot.clone(), affected };
+    if allows_projection
+        && record.get_revision().lineage == state.snapshot.revision.lineage
+        && has_all_later_records(state, record)
+        && let Ok(conflict) = replay_related_changes(state, &undone)
+    {
+        return Ok(conflict);
+    }
     for later in state.audit.iter_from(record.get_revision()).skip(1) {
         // A forced recovery starts a lineage with the same routes.
         if later.get_revision().lineage != snapshot.revision.lineage {
             snapshot = snapshot.start_lineage(later.get_revision().lineage);
         }
         let applied = snapshot.apply_delta(&later.delta).or(Err(IncompleteHistory))?;
-        let conflict = undone.find_conflict(&applied);
-        if let Some(conflict) = conflict.or_else(|| undone.find_repetition(&later, snapshot)) {
+        let operations = later.delta.decode_change().unwrap_or_default().operations;
+        if let Some(conflict) = (undone.find_conflict(&applied.affected, &applied.snapshot))
+            .or_else(|| undone.find_repetition(&later, operations, snapshot))
+        {
             return Ok(Some(conflict));
         }
         snapshot = applied.snapshot;
@@ -173,34 +208,39 @@ fn replay_later_changes(
         .ok_or(IncompleteHistory)
 }
 
-struct UndoneChange {
-    before: Snapshot,
-    after: Snapshot,
-    affected: Affected,
+pub(super) struct UndoneChange {
+    pub before: Snapshot,
+    pub after: Snapshot,
+    pub affected: Affected,
 }
 
 impl UndoneChange {
-    fn find_conflict(&self, later: &Applied) -> Option<String> {
-        let user = later.affected.users.iter().find(|id| {
-            self.affected.users.binary_search(id).is_ok()
-                && self.has_user_conflict(**id, &later.snapshot)
+    /// `later` is the result of a later change, which has `affected`.
+    pub fn find_conflict(&self, affected: &Affected, later: &Snapshot) -> Option<String> {
+        let user = affected.users.iter().find(|id| {
+            self.affected.users.binary_search(id).is_ok() && self.has_user_conflict(**id, later)
         });
         if let Some(id) = user {
             return Some(format!("user {:?}", self.after.users.get(id)?.name));
         }
-        let mut channels = later.affected.channels.iter();
-        let id = channels.find(|id| self.has_channel_conflict(**id, &later.snapshot))?;
+        let mut channels = affected.channels.iter();
+        let id = channels.find(|id| self.has_channel_conflict(**id, later))?;
         Some(format!("channel {:?}", self.after.channels.get(id)?.name))
     }
 
-    /// Describes the first user or channel for which `later`, which applies to `snapshot`, sets a
-    /// value that this change altered, even if it sets the same value.
-    fn find_repetition(&self, later: &AuditRecord, mut snapshot: Snapshot) -> Option<String> {
+    /// Describes the first user or channel for which `operations` of `later`, which apply to `snapshot`,
+    /// set a value that this change altered, even if it sets the same value.
+    pub fn find_repetition(
+        &self,
+        later: &AuditRecord,
+        operations: Vec<Operation>,
+        mut snapshot: Snapshot,
+    ) -> Option<String> {
         // An undo restates settings that it does not revert.
         if later.undone_version.is_some() {
             return None;
         }
-        for operation in later.delta.decode_change().unwrap_or_default().operations {
+        for operation in operations {
             let user = operation.get_user_name().and_then(|name| snapshot.find_user(name));
             let is_restated = (later.roster_scope.zip(user))
                 .is_some_and(|(scope, user)| self.has_altered_membership(user.id, scope));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use jiff::Timestamp;
 use quayvox_api::types::{ExplainQuery, Explanation};
 use quayvox_protocol::access::VOICE_RETENTION;
-use quayvox_routing::{Operation, SiteId, Snapshot, User, UserId};
+use quayvox_routing::{EntityKind, NameKey, Operation, SiteId, Snapshot, User, UserId};
 use tokio::task::block_in_place;
 
 use super::prelude::*;
@@ -16,6 +16,7 @@ use crate::analysis::audit_reader::AuditReader;
 use crate::analysis::explained_changes::select_changes;
 use crate::analysis::explanation::{RouteExplanation, explain_route};
 use crate::analysis::name_history::find_user_history;
+use crate::analysis::topic_index::Topic;
 use crate::recordings::explanation::PairEvidence;
 use crate::recordings::narrator::parse_utc_offset;
 use crate::recordings::route_history::{
@@ -51,10 +52,7 @@ async fn get_explanation(
         None => Ok(state.snapshot.clone()),
     })?;
     let explain_snapshot = |snapshot: &Snapshot| {
-        block_in_place(|| {
-            let snapshot = add_alert_channels(&state, snapshot, query.at);
-            build_explanation(&caller.server, &state, &snapshot, &query)
-        })
+        block_in_place(|| build_explanation(&caller.server, &state, snapshot, &query))
     };
     let (mut explanation, users) = explain_snapshot(&snapshot)?;
     if let (Some(time), [Some(talker), Some(listener)]) = (query.at, users) {
@@ -77,11 +75,18 @@ async fn get_explanation(
     Ok(Json(explanation))
 }
 
-/// Adds the channel of each emergency that carried voice at `time`, or does now. Its members are those
-/// of the press and of `snapshot`, because a recipient keeps an emergency.
-fn add_alert_channels(state: &NodeState, snapshot: &Snapshot, time: Option<Timestamp>) -> Snapshot {
+/// Adds the channel of each emergency that carried voice at `time`, or does now, if both `users` are
+/// members or one is its sender. Its members are those of the press and of `snapshot`, because a
+/// recipient keeps an emergency.
+fn add_alert_channels(
+    state: &NodeState,
+    snapshot: &Snapshot,
+    time: Option<Timestamp>,
+    users: [UserId; 2],
+) -> Snapshot {
+    let users = users.map(|user| snapshot.get_acting_user(user));
     let since = time.unwrap_or_else(|| state.clock.get_time()) - VOICE_RETENTION;
-    let mut audiences = BTreeMap::<_, BTreeSet<_>>::new();
+    let (mut audiences, mut initial) = (BTreeMap::<_, BTreeSet<_>>::new(), None::<Snapshot>);
     for record in super::alerts::collect_records(state, Some(since)) {
         let elapsed = record.raised_at_ms..time.map_or(i64::MAX, |time| time.as_millisecond());
         // After the restore of another cluster's backup, the sender's id denotes another user.
@@ -92,26 +97,33 @@ fn add_alert_channels(state: &NodeState, snapshot: &Snapshot, time: Option<Times
         let sessions = state.soft.iter_sessions(sender).filter(|_| time.is_none());
         let sites: BTreeSet<SiteId> =
             record.alert.iter_sites().chain(sessions.map(|session| session.site)).collect();
-        let initial = find_dated_revision(state, record.raised_at_ms)
-            .filter(|revision| *revision < snapshot.revision)
-            .and_then(|revision| state.snapshot_cache.rebuild_snapshot(state, revision));
-        let members = audiences.entry(sender).or_default();
-        for routes in initial.iter().chain([snapshot]) {
-            let dispatchers = routes.users.values().filter(|user| {
-                user.dispatcher
-                    && sites.iter().any(|site| routes.is_dispatcher_alerted(user, sender, *site))
-            });
-            members.extend(dispatchers.map(|user| user.id).chain(routes.collect_crew(sender)));
+        let revision = find_dated_revision(state, record.raised_at_ms)
+            .filter(|revision| *revision < snapshot.revision);
+        if revision != initial.as_ref().map(|initial| initial.revision) {
+            initial = revision.and_then(|past| state.snapshot_cache.rebuild_snapshot(state, past));
         }
-        members.extend([sender, snapshot.get_acting_user(sender)]);
+        let is_recipient = |routes: &Snapshot, user: &User| {
+            user.dispatcher
+                && sites.iter().any(|site| routes.is_dispatcher_alerted(user, sender, *site))
+                || routes.collect_crew(sender).contains(&user.id)
+        };
+        audiences.entry(sender).or_default().extend(users.into_iter().filter(|id| {
+            [sender, snapshot.get_acting_user(sender)].contains(id)
+                || initial.iter().chain([snapshot]).any(|routes| {
+                    routes.users.get(id).is_some_and(|user| is_recipient(routes, user))
+                })
+        }));
     }
     let mut extended = snapshot.clone();
     for (sender, members) in audiences {
-        let channel = snapshot.build_alert_channel(sender, &members);
-        for id in &channel.listeners {
-            Arc::make_mut(&mut extended.users[id]).channels.push(channel.id);
+        let has_sender = users.contains(&snapshot.get_acting_user(sender));
+        if has_sender || users.iter().all(|user| members.contains(user)) {
+            let channel = snapshot.build_alert_channel(sender, &members);
+            for id in &channel.listeners {
+                Arc::make_mut(&mut extended.users[id]).channels.push(channel.id);
+            }
+            extended.channels.insert(channel.id, channel.into());
         }
-        extended.channels.insert(channel.id, channel.into());
     }
     extended
 }
@@ -134,7 +146,10 @@ fn build_explanation(
         .each_ref()
         .map(|subject| snapshot.find_user(subject.get_name_at(snapshot.revision)?));
     let RouteExplanation { channels, mut reasons } = match users {
-        [Some(talker), Some(listener)] => explain_route(snapshot, talker, listener),
+        [Some(talker), Some(listener)] => {
+            let routes = add_alert_channels(state, snapshot, query.at, [talker.id, listener.id]);
+            explain_route(&routes, &routes.users[&talker.id], &routes.users[&listener.id])
+        }
         _ => {
             let ExplainQuery { talker, listener, .. } = query;
             let conclusion = format!("At version {version}, {talker} is not routed to {listener}.");
@@ -167,7 +182,17 @@ fn build_explanation(
     let later =
         iter_transitions(state, snapshot.revision).take_while(|next| next.time_ms < second_end_ms);
     let last_revision = later.last().map_or(snapshot.revision, |last| last.revision);
-    let records = state.audit.iter_selected(|segment| segment.get_base_revision() < last_revision);
+    let own_channels = users.iter().flatten().flat_map(|user| snapshot.iter_user_channels(user));
+    let own_channels = Vec::from_iter(own_channels);
+    let patch_topics = Vec::from_iter(own_channels.iter().map(|channel| {
+        Topic::Patch(NameKey::new(EntityKind::Channel, &channel.name)).compute_hash()
+    }));
+    let topics = state.topic_index.load_segments(state);
+    let may_match = filter.build_segment_filter(&reader, &topics);
+    let records = state.audit.iter_selected(|segment| {
+        segment.get_base_revision() < last_revision
+            && (may_match(segment) || topics.has_any_topic(segment, &patch_topics))
+    });
     let records = records.rev().filter(|record| record.get_revision() <= last_revision);
     let is_own_channel = |name: &String| {
         snapshot.find_channel(name).is_some_and(|channel| {
@@ -185,9 +210,8 @@ fn build_explanation(
             patches.filter(|described| described.operation_count > 0)
         })
     });
-    let own_channels = users.iter().flatten().flat_map(|user| snapshot.iter_user_channels(user));
     let (changes, has_omitted_changes) =
-        select_changes(changes, own_channels.map(|channel| &*channel.name));
+        select_changes(changes, own_channels.iter().map(|channel| &*channel.name));
     for change in changes.iter().filter(|_| channels.is_empty()) {
         reasons.extend(change.operations.iter().filter_map(|operation| {
             let Operation::RemoveChannel(removal) = operation else { return None };

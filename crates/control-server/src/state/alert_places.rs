@@ -23,7 +23,10 @@ impl NodeState {
             .filter(|sighting| alert.is_open() && sighting.site == site);
         let site = self.get_site_name(site);
         match sighting.and_then(|sighting| sighting.bssid) {
-            Some(bssid) => format!("{site}, access point {}", format_bssid(bssid)),
+            Some(bssid) => match self.places.find_place(bssid) {
+                Some(place) => format!("{site}, {}", place.name),
+                None => format!("{site}, access point {}", format_bssid(bssid)),
+            },
             None => site,
         }
     }

@@ -32,7 +32,7 @@ pub struct AuditSegment {
     pub max_time_ms: i64,
     /// The bytes before compression.
     #[prost(uint32, tag = 6)]
-    pub(super) plain_size: u32,
+    pub plain_size: u32,
     /// Identifies the content.
     #[prost(fixed64, tag = 7)]
     pub digest: u64,

@@ -355,10 +355,6 @@ def test_makes_and_takes_a_private_call(voice, sound, account, crew, native, oth
         assert_silent(sound, NATIVE, BROWSER)
 
 
-class MissingDepartureError(Exception):
-    pass
-
-
 def start_lift(cluster, voice, crew):
     cluster.apply_operations(
         {"op": "update_channel", "channel": crew.channel, "safety_critical": True}
@@ -373,11 +369,6 @@ def test_a_page_that_closes_gives_its_crew_the_departure_cue(cluster, voice, cre
     wait_until(lambda: native.find_events("member_left"))
 
 
-@pytest.mark.xfail(
-    raises=MissingDepartureError,
-    strict=False,
-    reason="a page that closes just after a stall sometimes gives no departure cue",
-)
 def test_a_crew_is_warned_when_the_page_fails_but_not_when_it_closes(cluster, voice, crew, native):
     start_lift(cluster, voice, crew)
     voice.page.workers[-1].evaluate("for (const end = Date.now() + 3000; Date.now() < end; );")
@@ -385,10 +376,7 @@ def test_a_crew_is_warned_when_the_page_fails_but_not_when_it_closes(cluster, vo
     wait_until(lambda: not request_status(native)["lost_members"])
     assert not native.find_events("member_left")
     voice.page.goto("about:blank")
-    try:
-        wait_until(lambda: native.find_events("member_left"))
-    except TimeoutError as error:
-        raise MissingDepartureError from error
+    wait_until(lambda: native.find_events("member_left"))
 
 
 @pytest.mark.parametrize("is_refusing", [True, False])

@@ -107,9 +107,11 @@ impl Observer<'_> {
     }
 
     /// Whoever has a speak right is a speaker, unless this run has said otherwise under that right.
+    /// A browser is one only once it has said so, which therefore holds in its later runs too.
     fn find_role(&self, user: UserId, member: &Member) -> Role {
         let selection = member.selection.filter(|selection| {
-            selection.run == member.duty.run
+            (selection.run == member.duty.run
+                || member.is_browser && selection.role == MemberRole::Speaker)
                 && !matches!(self.view.check_gate(&selection.route), Verdict::Deny(_))
         });
         match selection.map(|selection| (selection.role, selection.is_diverted)) {

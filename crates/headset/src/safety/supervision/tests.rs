@@ -207,6 +207,34 @@ fn each_order_of_the_same_inputs_gives_the_same_alarms() {
 }
 
 #[test]
+fn a_browser_speaker_stays_supervised_until_its_new_run_has_sent_a_record() {
+    const BROWSER: UserId = UserId(2);
+    let browser = PutBrowserUser { name: "console".into(), sites: Vec::new() };
+    let snapshot = apply_change(
+        &create_snapshot(&[true]),
+        [browser.into(), Operation::join_channel("console", "crane", false)],
+    );
+    for is_closed in [false, true] {
+        let mut supervision = start_supervision(&snapshot);
+        let record = build_record(&snapshot, BROWSER, (FIRST_RUN, true), START_TIME);
+        let mut changes = Vec::new();
+        let duties =
+            [FIRST_RUN, Duty { run: 2, is_off: false }, Duty { run: 2, is_off: is_closed }];
+        supervision.handle_record(START_TIME, &record);
+        for (duty, now) in duties.into_iter().chain([duties[2]]).zip(0..) {
+            let now = START_TIME + CHANGE_DELAY * now;
+            supervision.apply_report(now, &build_report(&snapshot, |_| duty).into());
+            let local =
+                LocalState { is_link_up: true, talk_channel: Some(CRANE), ..Default::default() };
+            supervision.update_members(now, local, |_| false, |_, _, change| changes.push(change));
+        }
+        let has_cue = changes.iter().any(|change| matches!(change, MemberChange::Left));
+        let lost_users = collect_lost_users(&mut supervision, START_TIME + 2 * ECHO_TIMEOUT);
+        assert_eq!((has_cue, lost_users == [BROWSER]), (is_closed, !is_closed));
+    }
+}
+
+#[test]
 fn a_browser_that_has_selected_the_channel_prevents_the_alarm_of_a_removed_listener() {
     const BROWSER: UserId = UserId(3);
     for (has_selected, expected) in [(false, vec![SIGNALLER]), (true, vec![])] {

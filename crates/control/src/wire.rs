@@ -295,6 +295,9 @@ pub(crate) enum LogCommand {
     /// Like `StartLineageWithNewCallIds`, but no operator asked for it. From rules version 3.
     #[prost(uint32, tag = 18)]
     EndFork(u32),
+    /// Like `EndFork`, when a verification ends without some relays. From rules version 4.
+    #[prost(uint32, tag = 25)]
+    ResumeWithoutRelays(u32),
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -308,7 +311,7 @@ pub(crate) struct CommitTime {
 
 #[derive(Message)]
 struct LogPayload {
-    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15, 16, 17, 18")]
+    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15, 16, 17, 18, 25")]
     command: Option<LogCommand>,
 }
 

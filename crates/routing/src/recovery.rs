@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use imbl::{OrdMap, Vector};
 
-use crate::Revision;
+use crate::{Revision, Snapshot};
 
 /// A retry is recognized after a rollback until this many later versions exist.
 const MAX_REQUEST_DIGEST_COUNT: usize = 16_384;
@@ -27,6 +27,29 @@ pub struct RecoveryUpdate {
     /// `None` if the version revokes nothing.
     #[prost(bytes = "bytes", optional, tag = 2)]
     pub credential_list: Option<Bytes>,
+}
+
+impl Snapshot {
+    /// Returns the last revision of `revision`'s lineage that led to these routes.
+    pub fn find_lineage_end(&self, revision: Revision) -> Option<Revision> {
+        let ends = self.recovery.replaced_revisions.values().chain([&self.revision]);
+        ends.copied().filter(|end| end.lineage == revision.lineage).max()
+    }
+
+    /// Returns whether one of the lineages that led to these routes included `revision`.
+    pub fn has_reached_revision(&self, revision: Revision) -> bool {
+        self.find_lineage_end(revision) >= Some(revision)
+    }
+
+    /// Returns false if these routes are known to lack a change of `older`.
+    pub fn may_descend_from(&self, older: &Self) -> bool {
+        let [own_request, older_request] = [self, older].map(|routes| {
+            let mut requests = routes.recovery.iter_requests(routes.revision);
+            requests.find(|(revision, _)| *revision == older.revision)
+        });
+        own_request.zip(older_request).is_none_or(|(own, older)| own == older)
+            && self.has_reached_revision(older.revision)
+    }
 }
 
 impl RecoveryData {

@@ -24,6 +24,7 @@ pub fn adopt_topology(population: &mut Population, topology: &Topology) -> Vec<N
     let describe_node = |node: &Node| NodeSpec {
         name: node.name.to_string(),
         role: node.role,
+        room: node.room.as_deref().map(Into::into),
         site: topology.sites.range(..node.site).count(),
     };
     population.site_names = topology.sites.values().map(|site| site.name.to_string()).collect();

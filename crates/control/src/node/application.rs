@@ -81,6 +81,9 @@ fn apply_batch(
                 state.start_lineage(min_lineage, true)
             }
             Ok(Some(LogCommand::EndFork(min_lineage))) => state.end_fork(min_lineage),
+            Ok(Some(LogCommand::ResumeWithoutRelays(min_lineage))) => {
+                state.resume_without_relays(min_lineage)
+            }
             Ok(command) => batch.node_command = command,
             Err(error) => stop_replica(error.into()),
         }

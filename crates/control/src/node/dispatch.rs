@@ -218,6 +218,7 @@ impl Control {
                     verification.add_rejections(relay, rejections, store);
                 }
             }
+            RelayToControl::Discarded(routes) => self.handle_discarded_routes(relay, routes),
             RelayToControl::Subscribe(_)
             | RelayToControl::Unsubscribe(())
             | RelayToControl::Removed(_) => {}
@@ -569,6 +570,9 @@ impl Control {
 
     fn tick_leadership(&mut self) {
         self.update_leadership();
+        if self.is_recovering() || !self.consensus.get_store().is_unverified() {
+            self.verification_started_at = self.now;
+        }
         if !self.consensus.can_propose() {
             return;
         }
@@ -587,6 +591,7 @@ impl Control {
         {
             leadership.verification.handle_tick(
                 self.now,
+                self.now - self.verification_started_at,
                 contact,
                 &mut self.consensus,
                 &mut self.peers,

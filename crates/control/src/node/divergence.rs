@@ -78,7 +78,7 @@ impl DivergenceDetector {
         } else if iter_newer_relays(now, store, relays).next().is_some() {
             fetcher.fetch_routes(now, consensus.get_node(), store, relays);
             let newer = fetcher.get_state(&store.state).map(|state| &state.snapshot);
-            if let Some(newer) = newer.filter(|newer| may_descend_from(newer, own)) {
+            if let Some(newer) = newer.filter(|newer| newer.may_descend_from(own)) {
                 self.barrier = Some((newer.revision, consensus.get_last_index() + 1));
                 consensus.propose_commands(vec![LogCommand::Verify(store.verified_epoch)]);
             } else if let Some(newer) = newer {
@@ -140,16 +140,6 @@ fn has_other_hash(state: &State, revision: Revision, report: &RelayReport) -> bo
     let record = record.filter(|record| record.get_revision() == revision);
     let hash = record.and_then(|record| ChainHash::from_slice(&record.hash).ok());
     hash.is_some_and(|hash| ![0, hash.get_prefix()].contains(&report.hash_prefix))
-}
-
-/// Returns false if `newer` is known to lack a change of `own`, which its adoption would lose.
-fn may_descend_from(newer: &Snapshot, own: &Snapshot) -> bool {
-    let [newer_request, own_request] = [newer, own].map(|routes| {
-        let mut requests = routes.recovery.iter_requests(routes.revision);
-        requests.find(|(revision, _)| *revision == own.revision)
-    });
-    newer_request.zip(own_request).is_none_or(|(newer, own)| newer == own)
-        && crate::state::has_reached_revision(newer, own.revision)
 }
 
 /// Routes that list other control nodes may come from a rebuilt group, which is still running.

@@ -6,6 +6,7 @@ mod announcer;
 mod application;
 mod commit_times;
 mod consensus;
+mod discarded_routes;
 mod dispatch;
 mod divergence;
 mod election_timer;
@@ -83,6 +84,8 @@ pub struct Control {
     next_tick_at: LocalTime,
     /// When there last was a leader, or a relay heard a control node that this one did not.
     majority_seen_at: LocalTime,
+    /// The last tick at which this node was recovering, or awaited no relay.
+    verification_started_at: LocalTime,
     consensus: Consensus,
     recovery: Recovery,
     application: Application,
@@ -123,6 +126,7 @@ impl Control {
             started_at: now,
             next_tick_at: now,
             majority_seen_at: now,
+            verification_started_at: now,
             recovery: Recovery::new(&store, is_current, disk.has_damaged_files, rng.random()),
             consensus: Consensus::new(node, store, rng.random())?,
             application: Application::new(&config),

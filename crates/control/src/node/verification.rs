@@ -1,6 +1,8 @@
 //! After a majority has recovered together, every control disk may be old. The leader then commits
 //! what relays hold before it assigns another version. Any one relay may hold the only copy of a
-//! version, so each must answer a request of this epoch, unless an operator starts a new lineage.
+//! version, so each must answer a request of this epoch, or else a new lineage starts: on an
+//! operator's confirmation, or after a timeout if nothing shows the disks to be old.
+//! `tests/integration/resumption_model.rs` checks that rule.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,10 +28,12 @@ use crate::poll::Confirmation;
 use crate::relays::Relays;
 use crate::store::Store;
 use crate::wire::{Fence, LogCommand, LogPosition, RelayContact};
-use crate::{AlertRecord, AlertRecords, Command, Request, State, summarize_loss};
+use crate::{AlertRecord, AlertRecords, Command, RULES_VERSION, Request, State, summarize_loss};
 
 /// How long the leader waits for the remaining relays at a first start, or in a forced recovery.
 const REPORT_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// After this, the group resumes without the relays that have not answered.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(24);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const LOST_RECORDS: &str = "the newest administration records, and any accounts, tokens and scheduled changes that they created";
 
@@ -55,6 +59,8 @@ pub(super) struct Verification {
     /// The polled nodes are no majority of the control nodes in those routes.
     needs_rebuild: bool,
     is_checking_update: bool,
+    /// A relay has been ahead of the log.
+    has_found_newer_relay: bool,
     /// Relays whose routes failed verification, with the revision that they reported.
     refused: BTreeMap<NodeId, (Revision, VerifyUpdateError)>,
     rejection_fetches: BTreeMap<NodeId, RejectionFetch>,
@@ -154,10 +160,11 @@ impl Verification {
         silent.iter().filter(|relay| sites.contains(&relay.site)).map(|relay| relay.id).collect()
     }
 
-    /// `contact` is this node's.
+    /// `contact` is this node's, and it has awaited the relays for `wait_duration`.
     pub fn handle_tick(
         &mut self,
         now: LocalTime,
+        wait_duration: Duration,
         contact: RelayContact,
         consensus: &mut Consensus,
         peers: &mut Peers,
@@ -186,6 +193,7 @@ impl Verification {
             self.refused.retain(|_, (_, error)| *error != VerifyUpdateError::Unsigned);
         }
         if self.fetch_routes(now, revision, relays) {
+            self.has_found_newer_relay = true;
             return;
         }
         let (confirmed, unconfirmed): (Vec<_>, Vec<_>) = iter_enrolled_relays(store)
@@ -195,11 +203,15 @@ impl Verification {
         let keeps_lineage = unconfirmed
             .iter()
             .all(|relay| self.is_first_start(store) && sites.contains(&relay.site));
+        let may_resume = wait_duration >= RELAY_TIMEOUT
+            && confirmed.len() >= unconfirmed.len()
+            && self.has_no_sign_of_rollback(store);
         let membership = Membership { now, consensus, peers };
         if !has_all_relays && self.knows_newer_relay(revision, contact, membership) {
             // A confirmation that stayed could take effect much later, unattended.
             self.forced_epoch = 0;
-        } else if is_forced || (keeps_lineage && !self.needs_confirmation(revision)) {
+        } else if is_forced || ((keeps_lineage || may_resume) && !self.needs_confirmation(revision))
+        {
             let is_overdue =
                 now - *self.sites_reported_at.get_or_insert(now) >= REPORT_GRACE_PERIOD;
             let awaits_answer = relays.iter_reports(now).any(|(relay, _)| {
@@ -208,7 +220,18 @@ impl Verification {
             let is_complete =
                 (has_all_rejections && (has_all_relays || is_overdue)) || (is_forced && is_overdue);
             if is_complete && !awaits_answer {
-                let commands = std::mem::take(self).into_commands(store, keeps_lineage);
+                let new_lineage = match get_open_fence(store).map(|fence| fence.min_lineage) {
+                    None if keeps_lineage => None,
+                    None if !is_forced => {
+                        let names = Vec::from_iter(unconfirmed.iter().map(|relay| &relay.name));
+                        tracing::warn!("resuming in a new lineage, without the relays {names:?}");
+                        Some(LogCommand::ResumeWithoutRelays(estimate_unix_time_s(now, relays)))
+                    }
+                    min_lineage => min_lineage
+                        .max((!keeps_lineage).then_some(self.forced_min_lineage))
+                        .map(LogCommand::StartLineageWithNewCallIds),
+                };
+                let commands = std::mem::take(self).into_commands(store, new_lineage);
                 consensus.propose_commands(commands);
             }
             return;
@@ -219,6 +242,17 @@ impl Verification {
         if self.outranked_since.is_some_and(|since| now - since >= REPORT_GRACE_PERIOD) {
             consensus.transfer_leadership(Vec::from_iter(successor));
         }
+    }
+
+    /// Returns whether the relays that kept their disks know nothing that the log lacks. Only an
+    /// upgraded relay reports the routes that a new lineage makes it discard.
+    fn has_no_sign_of_rollback(&self, store: &Store) -> bool {
+        let known_time_ms = store.state.administration_log.get_max_time_ms();
+        store.state.rules_version >= RULES_VERSION
+            && get_open_fence(store).is_none()
+            && !self.has_found_newer_relay
+            && self.rejections.is_empty()
+            && self.administration_time_ms.is_some_and(|time_ms| time_ms <= known_time_ms)
     }
 
     /// Returns whether a running relay, from which this node cannot fetch, is ahead of `revision`.
@@ -304,11 +338,8 @@ impl Verification {
     }
 
     /// Returns the entries that end the rollback epoch.
-    fn into_commands(self, store: &Store, keeps_lineage: bool) -> Vec<LogCommand> {
+    fn into_commands(self, store: &Store, new_lineage: Option<LogCommand>) -> Vec<LogCommand> {
         let fence = get_open_fence(store);
-        let min_lineage = fence
-            .map(|fence| fence.min_lineage)
-            .max((!keeps_lineage).then_some(self.forced_min_lineage));
         let digests = Vec::from_iter(self.rejections);
         let records = Vec::from_iter(self.closed_alerts.into_values());
         let alerts =
@@ -323,7 +354,7 @@ impl Verification {
         });
         let commands = [
             Some(LogCommand::AdoptRejections(rejections)),
-            min_lineage.map(LogCommand::StartLineageWithNewCallIds),
+            new_lineage,
             alerts.map(|command| build_entry(store, "alerts", command)),
             build_topology_change(store, fence)
                 .map(|change| build_entry(store, "topology", (&change).into())),
@@ -475,6 +506,15 @@ fn iter_enrolled_relays(store: &Store) -> impl Iterator<Item = &Node> {
     iter_relays().filter(move |relay| is_enrolled(relay) || !has_enrolled_relay)
 }
 
+/// Returns the median of the relays' clocks, which exceeds any lineage that a rollback has lost.
+fn estimate_unix_time_s(now: LocalTime, relays: &Relays) -> u32 {
+    let times_ms = relays.iter_reports(now).filter_map(|(_, report)| report.wall_clock_ms);
+    let mut times =
+        Vec::from_iter(times_ms.filter_map(|time_ms| u32::try_from(time_ms / 1000).ok()));
+    times.sort_unstable();
+    times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+}
+
 /// Returns the fence of a forced recovery that has not ended.
 fn get_open_fence(store: &Store) -> Option<&Fence> {
     store.metadata.fence.as_ref().filter(|fence| fence.rollback_epoch > store.verified_epoch)
@@ -520,7 +560,7 @@ pub(super) fn build_entry(store: &Store, key_prefix: &str, command: Command) -> 
     LogCommand::Request(build_request(store, key_prefix, command).into())
 }
 
-fn build_request(store: &Store, key_prefix: &str, command: Command) -> Request {
+pub(super) fn build_request(store: &Store, key_prefix: &str, command: Command) -> Request {
     let Request { actor, time_ms, .. } = store.state.build_recovery_request();
     let key = format!("{key_prefix}-{}-{}", store.applied.term, store.applied.index);
     let rules_version = store.state.rules_version.max(super::upgrade::PREVIOUS_RULES_VERSION);

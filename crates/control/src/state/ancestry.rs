@@ -32,7 +32,7 @@ impl State {
                 // Then the log was not trimmed, but replaced.
                 let has_older_record =
                     self.audit.iter().next().is_some_and(|oldest| oldest.get_revision() < revision);
-                has_reached_revision(&self.snapshot, revision)
+                self.snapshot.has_reached_revision(revision)
                     && !replaced.keys().any(|first| {
                         (*first > revision || has_older_record) && self.is_foreign_restore(*first)
                     })
@@ -90,12 +90,6 @@ impl State {
         }
         removed_users
     }
-}
-
-/// Returns whether one of the lineages that led to `routes` included `revision`.
-pub(crate) fn has_reached_revision(routes: &Snapshot, revision: Revision) -> bool {
-    let mut lineage_ends = routes.recovery.replaced_revisions.values().chain([&routes.revision]);
-    lineage_ends.any(|end| revision.lineage == end.lineage && revision <= *end)
 }
 
 fn get_revoked_headset(operation: &Operation) -> Option<HeadsetId> {

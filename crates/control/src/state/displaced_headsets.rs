@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use quayvox_routing::{Revision, Snapshot, User};
 
-use super::has_reached_revision;
 use crate::{Badges, State};
 
 /// Holds the routes before that restore, without the headsets that it kept, which can be revoked later,
@@ -37,7 +36,7 @@ impl DisplacedHeadsets {
     /// Returns whether an id denotes the same user here and in this cluster's backup of `revision`.
     pub fn shares_user_ids(&self, revision: Revision, running: &State) -> bool {
         let mut restores = self.0.recovery.replaced_revisions.keys();
-        has_reached_revision(&self.0, revision)
+        self.0.has_reached_revision(revision)
             && (revision.lineage == self.0.revision.lineage
                 || !restores.any(|first| running.is_foreign_restore(*first)))
     }

@@ -59,7 +59,6 @@ use crate::{Rejection, Request};
 
 pub use administration_log::AdministrationLog;
 pub use alert_log::{AlertLog, AlertRecord, AlertRecords};
-pub(crate) use ancestry::has_reached_revision;
 pub(crate) use apply::CommandResult;
 pub use audit_log::{AuditLog, MAX_AUDIT_SIZE};
 pub use audit_segment::AuditSegment;

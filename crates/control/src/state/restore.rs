@@ -24,6 +24,14 @@ impl State {
         self.continue_in_lineage(min_lineage, skips_call_ids, "a forced recovery");
     }
 
+    pub(crate) fn resume_without_relays(&mut self, min_lineage: u32) {
+        self.continue_in_lineage(
+            min_lineage,
+            true,
+            "a reboot that some relays did not return from",
+        );
+    }
+
     /// Like `start_lineage`, with the `cause` that the administration log names.
     pub(super) fn continue_in_lineage(
         &mut self,

@@ -1,6 +1,8 @@
 //! A group whose disks may all be old gives no version twice.
 
-use quayvox_protocol::distribution::{RelayReport, RelayToControl};
+use quayvox_protocol::distribution::{
+    ControlToRelay, DiscardedRoutes, RelayReport, RelayToControl,
+};
 use quayvox_protocol::storage::Entries;
 use quayvox_routing::operation::RemoveNode;
 use quayvox_routing::{NodeId, Role};
@@ -121,6 +123,67 @@ fn rollback_waits_for_every_relay_or_starts_a_lineage_on_confirmation() {
         assert_eq!(cluster.has_user(1, "anna"), !is_forced);
         assert_eq!(cluster.get_node(1).get_status().revision.lineage.0 > 1, is_forced);
     }
+}
+
+/// Returns a group whose relays 4 and 5 have kept their disks, and whose relay 4 is dead.
+fn start_with_dead_relay() -> Cluster {
+    let mut cluster = start_with_relays(3);
+    cluster.mock_relays.values_mut().for_each(|relay| relay.administration_time_ms = Some(0));
+    cluster.set_reachable_controls(4, &[]);
+    cluster
+}
+
+#[test]
+fn reboot_resumes_in_a_new_lineage_within_30_s_unless_most_relays_are_silent() {
+    for is_relay_5_running in [true, false] {
+        let mut cluster = start_with_dead_relay();
+        if !is_relay_5_running {
+            cluster.set_reachable_controls(5, &[]);
+        }
+        (1..=3).for_each(|node| cluster.reboot_node(node));
+        cluster.advance_ms(20_000);
+        assert!(!cluster.get_node(1).is_ready());
+        cluster.advance_ms(10_000);
+        assert_eq!(cluster.get_node(1).is_ready(), is_relay_5_running);
+        let state = cluster.get_node(1).get_state();
+        assert_eq!(state.snapshot.revision.lineage.0 > 1, is_relay_5_running);
+        assert_eq!(state.iter_recent_losses(0).count(), 0);
+    }
+}
+
+#[test]
+fn rollback_that_a_relay_shows_waits_for_the_dead_relay() {
+    let mut cluster = start_with_dead_relay();
+    let old_disks = [1, 2, 3].map(|node| (node, cluster.copy_disk(node)));
+    add_distributed_user(&mut cluster, "anna");
+    old_disks.into_iter().for_each(|(node, disk)| cluster.replace_disk(node, disk));
+    cluster.advance_ms(60_000);
+    assert_refuses_changes(&mut cluster, 1);
+}
+
+#[test]
+fn routes_that_a_late_relay_discards_are_recorded_once() {
+    let mut cluster = start_with_dead_relay();
+    let old_disks = [1, 2, 3].map(|node| (node, cluster.copy_disk(node)));
+    cluster.add_user(1, "anna");
+    let revision = cluster.get_node(1).get_status().revision.into();
+    old_disks.into_iter().for_each(|(node, disk)| cluster.replace_disk(node, disk));
+    cluster.advance_ms(30_000);
+    let leader = cluster.wait_until_converged()[0];
+    let connection = cluster.connect_relay(4, leader);
+    let confirmations = [0; 3].map(|_| {
+        let routes = DiscardedRoutes { revision, summary: "add user anna".into() };
+        cluster.deliver_relay_message(leader, connection, RelayToControl::Discarded(routes));
+        cluster.advance_ms(500);
+        let mut messages =
+            cluster.relay_messages.drain(..).map(|bytes| ControlToRelay::decode(&bytes));
+        messages.any(|message| message.unwrap() == ControlToRelay::LossRecorded(revision))
+    });
+    assert_eq!(confirmations, [false, true, true]);
+    let losses = Vec::from_iter(cluster.get_node(1).get_state().iter_recent_losses(0));
+    assert!(
+        matches!(losses[..], [loss] if loss.contains("node4") && loss.ends_with("add user anna"))
+    );
 }
 
 #[test]

@@ -2,3 +2,4 @@
 
 mod known_issues;
 mod recovery_model;
+mod resumption_model;

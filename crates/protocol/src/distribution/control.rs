@@ -33,11 +33,14 @@ pub enum ControlToRelay {
     /// The answer to `RelayToControl::Request`.
     #[prost(message, tag = "22")]
     Reply(crate::access::ForwardedReply),
+    /// The administration log has the loss of the `DiscardedRoutes` with this revision.
+    #[prost(message, tag = "45")]
+    LossRecorded(WireRevision),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14, 22")]
+    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14, 22, 45")]
     message: Option<ControlToRelay>,
 }
 

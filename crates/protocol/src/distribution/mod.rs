@@ -14,8 +14,8 @@ pub use catch_up::{CatchUpRequest, DeltaLog, Update, VerifiedUpdate, VerifyUpdat
 pub use control::{ControlStatus, ControlToRelay};
 pub use rejections::RejectionDigests;
 pub use relay::{
-    ClosedAlerts, KernelLimit, RelayHealth, RelayReport, RelayToControl, SessionReport,
-    SessionReports,
+    ClosedAlerts, DiscardedRoutes, KernelLimit, RelayHealth, RelayReport, RelayToControl,
+    SessionReport, SessionReports,
 };
 
 /// The first byte of each message.

@@ -39,11 +39,14 @@ pub enum RelayToControl {
     /// The only message to a control node that the topology of this verified revision has removed.
     #[prost(message, tag = "30")]
     Removed(WireRevision),
+    /// Sent with each status, until `ControlToRelay::LossRecorded`.
+    #[prost(message, tag = "45")]
+    Discarded(DiscardedRoutes),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30, 31")]
+    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30, 31, 45")]
     message: Option<RelayToControl>,
 }
 
@@ -94,6 +97,21 @@ pub struct RelayReport {
     /// For how many headsets its forwarding threads can be the primary; 0 if it is unknown.
     #[prost(uint32, tag = "23")]
     pub listener_capacity: u32,
+}
+
+/// Routes that a relay gave up for a later lineage which never included them.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct DiscardedRoutes {
+    #[prost(message, required, tag = "1")]
+    pub revision: WireRevision,
+    /// Describes the lost operations, as far as the relay still had their deltas.
+    #[prost(string, tag = "2")]
+    pub summary: String,
+}
+
+impl DiscardedRoutes {
+    /// In characters.
+    pub const MAX_SUMMARY_LENGTH: usize = 2000;
 }
 
 /// Alerts whose acknowledgement is in the audit log, for a control group whose disks have rolled back.

@@ -12,6 +12,7 @@ mod catch_up;
 mod channels;
 mod controls;
 mod dialer;
+mod discarded_routes;
 mod duties;
 mod duty_table;
 mod headset_requests;

@@ -12,6 +12,7 @@ use quayvox_protocol::storage::{DiskState, WriteBatch, WriteError};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{AppliedBatch, ApplyDeltaError, Delta, Lineage, Revision, Snapshot};
 
+use super::discarded_routes::UnrecordedLosses;
 use super::jobs::{JobOutput, Jobs};
 use super::recovery::Recovery;
 use super::store::Store;
@@ -86,6 +87,7 @@ pub(super) struct Replica {
     has_detected_fork: bool,
     /// The lineage in which this relay gave up a forked history.
     forked_lineage: Option<Lineage>,
+    pub losses: UnrecordedLosses,
     pub recovery: Recovery,
     pub store: Store,
 }
@@ -110,6 +112,7 @@ impl Replica {
             newest_known_revision: Revision::default(),
             has_detected_fork: false,
             forked_lineage: None,
+            losses: UnrecordedLosses::load(&disk.entries),
             recovery: Recovery::new(now, routes.as_ref().map(|routes| routes.revision), is_current),
             store,
         };
@@ -216,6 +219,9 @@ impl Replica {
         self.has_detected_fork &= self.forked_lineage == Some(revision.lineage);
         let Some((deltas, batch)) = steps else {
             self.release_deltas(now);
+            if let Some(Routes::Verified(replaced)) = &self.head {
+                self.losses.record_replacement((replaced, &self.log), &head, &mut self.store);
+            }
             self.store.request_snapshot_write();
             self.replace_routes(now, Routes::Verified(head), RevisionSource::Snapshot);
             return Ok(Reception::Replaced);

@@ -97,6 +97,9 @@ impl Coordinator {
         if now >= self.reports.next_status_at {
             self.reports.next_status_at = now + STATUS_INTERVAL;
             self.send_status();
+            if let Some(message) = self.replica.losses.build_report() {
+                self.send_to_controls(message);
+            }
             if self.reports.health.add_sample(self.sample_health(now)) {
                 let health = self.reports.health.get_health().clone();
                 self.send_to_controls(RelayToControl::Health(health.into()));
@@ -163,8 +166,10 @@ impl Coordinator {
             })),
             self.build_status_message(),
         ];
-        for message in
-            messages.into_iter().chain(self.alerts.iter_alerts(now).map(RelayToControl::Alert))
+        for message in messages
+            .into_iter()
+            .chain(self.replica.losses.build_report())
+            .chain(self.alerts.iter_alerts(now).map(RelayToControl::Alert))
         {
             self.outbox.send_message(connection, message.into_bytes());
         }

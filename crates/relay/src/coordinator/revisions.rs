@@ -170,6 +170,9 @@ impl Coordinator {
                 let rejections = self.replica.store.get_rejections().clone();
                 self.outbox.send_message(id, RelayToControl::Rejections(rejections).into_bytes());
             }
+            ControlToRelay::LossRecorded(revision) => {
+                self.replica.losses.remove_recorded(revision.into(), &mut self.replica.store)
+            }
             ControlToRelay::Alert(alert) => self.merge_node_alert(now, None, alert),
             ControlToRelay::Reply(reply) => {
                 super::headset_requests::forward_reply(reply, &self.sessions, &mut self.outbox)

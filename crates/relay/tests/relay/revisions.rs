@@ -1,7 +1,8 @@
 use quayvox_protocol::access::RefusalReason;
+use quayvox_protocol::distribution::{ControlToRelay, RelayToControl};
 use quayvox_protocol::storage::DiskState;
 use quayvox_relay::{RelayEvent, RevisionSource};
-use quayvox_routing::{Lineage, Operation};
+use quayvox_routing::{Lineage, Operation, Revision};
 
 use crate::support::{Cluster, DiskMode, sign_update};
 
@@ -83,6 +84,45 @@ fn a_forked_delta_is_refused_and_a_new_lineage_is_followed() {
     assert_views_are_current(&cluster);
     cluster.send_frames(0, 1);
     assert_eq!(cluster.take_frame_counts(), [0, 1, 1]);
+}
+
+#[test]
+fn routes_that_a_new_lineage_lacks_are_reported_across_a_restart_until_they_are_recorded() {
+    let list_reports = |cluster: &mut Cluster| {
+        cluster.run_for_ms(10);
+        cluster.control_messages.clear();
+        cluster.connect_control(1);
+        cluster.run_for_ms(2000);
+        let mut reports = Vec::from_iter(cluster.control_messages.iter().filter_map(|message| {
+            let RelayToControl::Discarded(routes) = message else { return None };
+            Some((routes.revision.into(), routes.summary.clone()))
+        }));
+        reports.dedup();
+        reports
+    };
+    for is_lost in [false, true] {
+        let mut cluster = Cluster::start(1, 1, &[("user0", &[1]), ("user1", &[1])]);
+        cluster.commit_operation(Operation::mute_user("user0"));
+        let older = cluster.snapshot.clone();
+        cluster.commit_operation(Operation::mute_user("user1"));
+        let head = cluster.snapshot.revision;
+        let base = if is_lost { older } else { cluster.snapshot.clone() };
+        cluster.snapshot = base.start_lineage(Lineage(2));
+        cluster
+            .snapshot
+            .recovery
+            .replaced_revisions
+            .insert(cluster.snapshot.revision, base.revision);
+        cluster.push_snapshot(1);
+        cluster.run_for_ms(50);
+        cluster.restart_relay(1);
+        let expected: Option<(Revision, String)> = is_lost.then(|| (head, "mute user1".into()));
+        assert_eq!(list_reports(&mut cluster), Vec::from_iter(expected));
+        cluster.push_control_message(1, ControlToRelay::LossRecorded(head.into()));
+        cluster.run_for_ms(50);
+        cluster.restart_relay(1);
+        assert_eq!(list_reports(&mut cluster), []);
+    }
 }
 
 #[test]

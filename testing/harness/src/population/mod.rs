@@ -44,6 +44,9 @@ pub struct NodeSpec {
     pub name: String,
     pub role: NodeRole,
     pub site: usize,
+    /// `None` at a site with one room.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub room: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -253,18 +256,22 @@ fn build_nodes(scenario: &Scenario) -> Vec<NodeSpec> {
     let control_nodes = (0..cluster.control_nodes).map(|index| NodeSpec {
         name: format!("control-{index}"),
         role: NodeRole::Control,
+        room: None,
         site: index % cluster.sites,
     });
     let relays = (0..cluster.sites).flat_map(|site| {
         (0..cluster.relays_per_site).map(move |index| NodeSpec {
             name: format!("relay-{site}-{index}"),
             role: NodeRole::Relay,
+            room: (cluster.rooms_per_site > 1)
+                .then(|| format!("room-{}", index % cluster.rooms_per_site)),
             site,
         })
     });
     let recorders = (0..cluster.sites * cluster.recorders_per_site).map(|index| NodeSpec {
         name: format!("recorder-{index}"),
         role: NodeRole::Recorder,
+        room: None,
         site: index % cluster.sites,
     });
     control_nodes.chain(relays).chain(recorders).collect()

@@ -1,6 +1,6 @@
 //! The routing changes that create a population.
 
-use quayvox_routing::operation::{AddChannel, AddHeadset, AddUser, UpdateSite};
+use quayvox_routing::operation::{AddChannel, AddHeadset, AddUser, SetNodeRoom, UpdateSite};
 use quayvox_routing::{Change, ChannelId, Operation, UserId};
 
 use super::{HEADSET_IDS, Population};
@@ -21,6 +21,9 @@ impl Population {
         for site in self.site_names.iter().filter(|_| active_relays > 0) {
             operations.push(UpdateSite { site: site.clone(), active_relays }.into());
         }
+        operations.extend(self.nodes.iter().filter_map(|node| {
+            Some(Operation::from(SetNodeRoom { node: node.name.clone(), room: node.room.clone()? }))
+        }));
         for user in &self.users {
             let site = Some(get_site_name(user.site));
             operations.push(

@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use quayvox_routing::operation::AddNode;
 use quayvox_routing::{Lineage, Operation, Snapshot};
 
 use super::*;
@@ -7,8 +8,16 @@ use crate::scenario::tests::load_scenario;
 
 /// Returns the state of an empty cluster after the set-up changes.
 pub fn build_snapshot(population: &Population) -> Snapshot {
-    let add_sites = population.site_names.iter().map(|name| Operation::add_site(name)).collect();
-    let changes = std::iter::once(add_sites).chain(population.build_setup_changes());
+    let sites = population.site_names.iter().map(|name| Operation::add_site(name));
+    let nodes = population.nodes.iter().filter(|node| node.room.is_some()).zip(1..);
+    let nodes = nodes.map(|(node, port)| AddNode {
+        name: node.name.clone(),
+        site: population.site_names[node.site].clone(),
+        address: format!("192.0.2.1:{port}"),
+        ..AddNode::default()
+    });
+    let changes = std::iter::once(sites.chain(nodes.map(Into::into)).collect())
+        .chain(population.build_setup_changes());
     changes.fold(Snapshot::new(Lineage(1)), |snapshot, change| {
         snapshot.apply_change(&change).unwrap().snapshot
     })

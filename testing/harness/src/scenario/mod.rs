@@ -71,6 +71,13 @@ pub struct ClusterConfig {
     /// The relays of each site that take headsets; 0 lets the product choose.
     #[serde(default)]
     pub active_relays_per_site: u32,
+    /// A site's relays go to its rooms round-robin.
+    #[serde(default = "event::get_default_count")]
+    pub rooms_per_site: usize,
+    /// The load test sizes each relay for this many dead relays at its site. The default is the
+    /// most that the events kill together, and at least 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sized_relay_failures: Option<usize>,
     pub control_nodes: usize,
     #[serde(default)]
     pub recorders_per_site: usize,
@@ -178,11 +185,8 @@ impl Scenario {
     /// Returns whether the executor must copy data directories when measured time begins.
     pub fn uses_stale_disks(&self) -> bool {
         self.expand_events().iter().any(|event| {
-            matches!(
-                event.action,
-                EventAction::KillRelay { disk: DiskMode::Stale, .. }
-                    | EventAction::KillControl { disk: DiskMode::Stale, .. }
-            )
+            event.action.get_relay_disk() == Some(DiskMode::Stale)
+                || matches!(event.action, EventAction::KillControl { disk: DiskMode::Stale, .. })
         })
     }
 

@@ -116,6 +116,7 @@ impl Scenario {
             self.cluster.active_relays_per_site as usize,
             0..=self.cluster.relays_per_site,
         )?;
+        root.check_range("cluster.rooms_per_site", self.cluster.rooms_per_site, 1..=1000)?;
         root.check_range("cluster.control_nodes", self.cluster.control_nodes, 1..=9)?;
         self.validate_population()?;
         Section("network.wifi.".into()).check_link(LinkKind::Wifi, self.network.wifi)?;
@@ -246,7 +247,9 @@ impl Scenario {
                     .check_link(link, keys.apply_to(LinkConfig { delay_p99_ms: 0.0, ..base }))?;
                 (site, Some(for_s))
             }
-            KillRelay { site, for_s, .. } | DrainRelay { site, for_s } => (Some(site), for_s),
+            KillRelay { site, for_s, .. }
+            | KillRoom { site, for_s, .. }
+            | DrainRelay { site, for_s } => (Some(site), for_s),
             SlowRelay { site, for_s, pause_ms, period_ms } => {
                 section.check_range("period_ms", period_ms, 1.0..=MAX_MILLISECONDS)?;
                 section.check_range("pause_ms", pause_ms, 0.0..=period_ms)?;

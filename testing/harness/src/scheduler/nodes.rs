@@ -1,6 +1,7 @@
 //! Tracks which nodes run, and chooses the targets of node faults.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -42,6 +43,7 @@ pub(super) struct RandomStalls {
 #[derive(Clone, Copy)]
 pub(super) enum NodeSelector {
     BusiestRelay { site: usize },
+    BusiestRoom { site: usize },
     Control { count: usize, first: ControlTarget },
     Index(usize),
 }
@@ -55,17 +57,29 @@ impl ScenarioScheduler {
     ) -> (Vec<usize>, usize) {
         let specs = &self.history.population.nodes;
         let live_nodes = (0..specs.len()).filter(|&index| !self.nodes[index].is_down);
+        let is_site_relay =
+            |index: usize, site| specs[index].role == NodeRole::Relay && specs[index].site == site;
         match selector {
             NodeSelector::Index(node_index) => {
                 (live_nodes.filter(|&index| index == node_index).collect(), 1)
             }
             NodeSelector::BusiestRelay { site } => {
                 let busiest = live_nodes
-                    .filter(|&index| {
-                        specs[index].role == NodeRole::Relay && specs[index].site == site
-                    })
+                    .filter(|&index| is_site_relay(index, site))
                     .max_by_key(|&index| status.get_listener_count(index));
                 (Vec::from_iter(busiest), 1)
+            }
+            NodeSelector::BusiestRoom { site } => {
+                let mut rooms = BTreeMap::<_, Vec<_>>::new();
+                for index in live_nodes.filter(|&index| is_site_relay(index, site)) {
+                    rooms.entry(&specs[index].room).or_default().push(index);
+                }
+                let busiest = rooms.into_values().max_by_key(|relays| {
+                    relays.iter().map(|&index| status.get_listener_count(index)).sum::<usize>()
+                });
+                let targets = busiest.unwrap_or_default();
+                let requested_count = targets.len().max(1);
+                (targets, requested_count)
             }
             NodeSelector::Control { count, first } => {
                 let mut targets: Vec<_> =

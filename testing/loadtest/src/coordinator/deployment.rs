@@ -19,7 +19,7 @@ use super::placement::Placement;
 use super::usage_report::compute_sample_interval;
 use super::workers::WorkerGroup;
 use crate::disk::DirectoryImage;
-use crate::expected_load::compute_site_loads;
+use crate::expected_load::{compute_site_loads, count_sized_failures};
 use crate::network::{NodeAddresses, TUNNEL_ADDRESS_COUNT, TunnelLayout};
 use crate::provisioning::adopt_topology;
 use crate::servers::{REVISION_LOG, ServerSpec};
@@ -60,7 +60,8 @@ pub async fn start_cluster(
     let keeps_stale_disk = scenario.uses_stale_disks();
     let loads = compute_site_loads(population);
     let mut servers = Vec::new();
-    for (node_index, &NodeSpec { ref name, role, site }) in population.nodes.iter().enumerate() {
+    for (node_index, &NodeSpec { ref name, role, site, .. }) in population.nodes.iter().enumerate()
+    {
         let directory = NodeDirectory::new(staging.path(), name, role);
         let files = DirectoryImage::read_directory(&directory.path)?;
         servers.push(ServerSpec {
@@ -69,7 +70,8 @@ pub async fn start_cluster(
             role,
             files,
             keeps_stale_disk,
-            relay_thread_count: loads[site].count_relay_threads()
+            relay_thread_count: loads[site]
+                .count_relay_threads(count_sized_failures(scenario, site))
                 + usize::from(placement.has_remote_listeners(site)),
         });
     }

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use quayvox_protocol::access::{Attach, HeadsetMessage};
 use quayvox_protocol::datagram::{FrameId, Record, Stamp};
-use quayvox_protocol::distribution::{ControlStatus, ControlToRelay, Update};
+use quayvox_protocol::distribution::{ControlStatus, ControlToRelay, RelayToControl, Update};
 use quayvox_protocol::signing::{SignedSnapshot, Signer, SimulatedKeyring};
 use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::{Identity, TransportCommand};
+use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand};
 use quayvox_relay::{Counter, DropReason, Relay, RelayConfig, RelayEvent};
 use quayvox_routing::operation::{AddHeadset, AddNode, AddUser, UpdateSite};
 use quayvox_routing::*;
@@ -50,6 +50,7 @@ pub struct Cluster {
     pub one_way_delay: Duration,
     /// The reliable messages between nodes.
     pub message_count: u64,
+    pub control_messages: Vec<RelayToControl>,
     hosts: BTreeMap<u16, Host>,
     network: VirtualNetwork<u16>,
     delivered_count: u64,
@@ -92,6 +93,7 @@ impl Cluster {
             network: VirtualNetwork::default(),
             delivered_count: 0,
             message_count: 0,
+            control_messages: Vec::new(),
         };
         for port in ports {
             cluster.restart_relay(port);
@@ -194,10 +196,13 @@ impl Cluster {
         self.push_control_message(port, ControlToRelay::Update(update));
     }
 
-    pub fn push_control_message(&mut self, port: u16, message: ControlToRelay) {
+    pub fn connect_control(&mut self, port: u16) -> ConnectionId {
         let control = (CONTROL_PORT, Identity::Control(NodeId(self.hosts.len() as u32 + 1)));
-        let connection =
-            self.open_connection([(port, Identity::Relay(NodeId(port.into()))), control]);
+        self.open_connection([(port, Identity::Relay(NodeId(port.into()))), control])
+    }
+
+    pub fn push_control_message(&mut self, port: u16, message: ControlToRelay) {
+        let connection = self.connect_control(port);
         let status = ControlStatus {
             revision: self.snapshot.revision.into(),
             hash_prefix: self.snapshot.hash.get_prefix(),

@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use quayvox_protocol::access::{HeadsetMessage, RelayMessage};
+use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::machine::*;
 use quayvox_protocol::storage::WriteError;
 use quayvox_protocol::transport::*;
@@ -82,7 +83,11 @@ impl Cluster {
             while let Some(event) =
                 self.network.pop_event_if(path, |sent_at, _| sent_at + delay <= now)
             {
-                if destination >= FIRST_HEADSET_PORT {
+                if let (super::CONTROL_PORT, TransportEvent::Message { message, .. }) =
+                    (destination, &event)
+                {
+                    self.control_messages.push(RelayToControl::decode(message).unwrap());
+                } else if destination >= FIRST_HEADSET_PORT {
                     self.deliver_headset_event(path, event);
                 } else if let Some(relay) = self.find_relay(destination) {
                     relay.handle_transport(now, event);

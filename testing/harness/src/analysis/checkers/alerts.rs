@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::analysis::statistics::Violations;
 use crate::history::{AlarmKind, AlertEvent, FaultTarget, HeadsetRecord, History};
 use crate::report::ViolationKind;
-use crate::scenario::{DiskMode, EventAction, NodeRole};
+use crate::scenario::{DiskMode, NodeRole};
 use crate::time::HarnessTime;
 
 /// The time without a fault in which a press or an acknowledgement must arrive.
@@ -96,10 +96,11 @@ fn has_lost_all_routes(history: &History) -> bool {
     let events = history.scenario.expand_events();
     let has_lost_routes = |node_index| {
         events.iter().zip(&history.events).any(|(event, record)| {
-            matches!(
-                event.action,
-                EventAction::KillRelay { disk: DiskMode::Empty | DiskMode::Corrupt, .. }
-            ) && record.faults.iter().any(|fault| fault.target == FaultTarget::Node { node_index })
+            matches!(event.action.get_relay_disk(), Some(DiskMode::Empty | DiskMode::Corrupt))
+                && record
+                    .faults
+                    .iter()
+                    .any(|fault| fault.target == FaultTarget::Node { node_index })
         })
     };
     history.final_state.is_none() && iter_remaining_relays(history).all(has_lost_routes)

@@ -1,0 +1,38 @@
+# Resuming after a power cut while a relay is dead
+
+## Problem
+
+A rebooted control node cannot tell its disk from an older copy. So after a majority rebooted, the leader asked every enrolled relay for
+newer routes before it gave out another version. One dead relay then blocked every mute until an operator ran `ctl recover --confirm`, and
+among 1,000 relays one is always dead.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Resume in the same lineage after a timeout | Refuted by the model in 2,909 states: the late relay holds another meaning of the next version, and its headsets would refuse a mute as stale |
+| Acknowledge a change only once a quorum of relays has stored it, and wait for an intersecting quorum | Not built. It needs no lineage, but every change would wait for relays of other sites, and a site's outage could block all changes |
+| A hardware counter that no disk copy carries | Not built. Virtual machines copy their TPM with the disk |
+| Resume in the next lineage | Refuted in 4,726 states: a second rollback gives that lineage twice |
+| **Resume in a lineage that is the Unix time, and let a late relay report what it discards** | Chosen |
+
+The time is the median of the relays' clocks, since a power cut can reset one host's. The timeout is 24 s: relays that lost power with the
+control nodes have that long to boot, and then no lineage starts.
+
+Two conditions only reduce the chance of a loss, and the model does without them. Half of the relays must have answered. None of them may
+have shown the disks to be old, by newer routes, rejections or administration records; then the group waits for all, as before.
+
+## What the model found
+
+`resumption_model.rs` has three relays, three changes and three reboots onto any earlier copy of the disks.
+
+The first relay reported its routes only if its revision was beyond the point at which the new lineage left its own. After 926,000 states the
+checker lost a change silently: the disks return to a copy from a history that an earlier rollback abandoned, so the lineage includes the
+relay's *version* with another change. The relay now also compares the digest of the request that produced that version.
+
+The relay must find the loss, not the leader: a late relay can get the new lineage from a neighbour before it reaches any control node.
+
+## Cost
+
+Promise 1 has one more limit. If every control disk is old, and only the silent relays hold a change, that change is now lost and reported;
+before, all changes waited for those relays. A new lineage also sends every relay a whole snapshot, and every headset a whole view.

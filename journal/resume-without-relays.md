@@ -36,3 +36,7 @@ The relay must find the loss, not the leader: a late relay can get the new linea
 
 Promise 1 has one more limit. If every control disk is old, and only the silent relays hold a change, that change is now lost and reported;
 before, all changes waited for those relays. A new lineage also sends every relay a whole snapshot, and every headset a whole view.
+
+A frame passes only in its own lineage. Only lifts continued a burst across that change, so the first run on two full access points played
+4 to 37% for the next 6 s, until each talker had pressed again. Every burst whose right is unchanged now continues. What remains is one
+gap while the views arrive: 180 ms at the median and 320 at most, or 78% on time for that second (`one-dispatch-change`, seed 1).

@@ -179,19 +179,26 @@ impl BurstSender {
         }
     }
 
-    /// Continues a safety-critical burst whose right was ended and restored in skipped views, or
-    /// is the same in a new lineage. Returns whether it applies.
-    pub fn renew_grant(&mut self, view: &View, context: &mut TalkContext) -> bool {
+    /// Continues a burst whose right is the same in a new lineage, or a safety-critical one whose
+    /// right was ended and restored in skipped views. Returns whether it applies.
+    pub fn renew_grant(
+        &mut self,
+        (previous, view): (Option<&View>, &View),
+        context: &mut TalkContext,
+    ) -> bool {
         let Some(burst) = &mut self.burst else { return false };
         let Some(route) = view.get_talk_route(burst.route.channel) else { return false };
-        let has_right = if route.lineage == burst.route.lineage {
-            route.grant > burst.route.grant
-        } else {
-            identify_right(view, &route) == burst.right
+        let is_critical = |view: &View| {
+            view.get_channel(route.channel).is_some_and(|channel| channel.safety_critical)
         };
-        let is_renewed = has_right
-            && route.talker == burst.route.talker
-            && view.get_channel(route.channel).is_some_and(|channel| channel.safety_critical);
+        let has_right = if route.lineage == burst.route.lineage {
+            route.grant > burst.route.grant && is_critical(view)
+        } else {
+            // A lift must not lose its supervision unnoticed.
+            identify_right(view, &route) == burst.right
+                && (is_critical(view) || !previous.is_some_and(is_critical))
+        };
+        let is_renewed = has_right && route.talker == burst.route.talker;
         if is_renewed {
             (burst.route, burst.valid_from) = (route, context.input_at);
             self.discard_audio();

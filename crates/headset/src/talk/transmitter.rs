@@ -530,7 +530,7 @@ impl Transmitter {
             self.route_changed_at = now;
             self.previous_route = next_routes.map(|(old, _)| old);
         }
-        if is_revoked && !self.sender.renew_grant(view, context)
+        if is_revoked && !self.sender.renew_grant((previous, view), context)
             || is_next_changed && !self.is_talking()
         {
             if self.is_talking() {

@@ -441,13 +441,20 @@ fn a_restart_that_cuts_a_burst_sounds_the_alarm_until_the_talker_is_heard() {
 
 #[test]
 fn a_burst_continues_across_a_restore_of_the_same_right() {
-    let mut testbed = start_burst(2, 0);
-    testbed.control.submit(testbed.now, take_backup(&testbed));
-    testbed.advance_millis(4000);
-    let played = testbed.clients[DRIVER].iter_played();
-    let played_count = played.filter(|(stamp, _)| stamp.route.lineage.0 > 1).count();
-    assert!(played_count >= 180, "{played_count} of 200 frames played");
-    assert_eq!(count_member_cues(&testbed, DRIVER), [0, 0]);
+    for is_critical in [true, false] {
+        let mut testbed = start_burst(2, 0);
+        let (channel, safety_critical) = ("crane".into(), Some(is_critical));
+        testbed.apply_change([
+            UpdateChannel { channel, safety_critical, ..Default::default() }.into()
+        ]);
+        testbed.advance_millis(500);
+        testbed.control.submit(testbed.now, take_backup(&testbed));
+        testbed.advance_millis(4000);
+        let played = testbed.clients[DRIVER].iter_played();
+        let played_count = played.filter(|(stamp, _)| stamp.route.lineage.0 > 1).count();
+        assert!(played_count >= 180, "{played_count} of 200 frames played");
+        assert_eq!(count_member_cues(&testbed, DRIVER), [0, 0]);
+    }
 }
 
 #[test]

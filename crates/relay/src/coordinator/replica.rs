@@ -215,11 +215,15 @@ impl Replica {
             }
         }
         let VerifiedUpdate { head, steps } = result?;
+        // The control group learns of a fork from this relay's status.
+        let is_loss_known = self.has_detected_fork;
         // Headsets may keep views of the replaced history, until a new lineage replaces those too.
         self.has_detected_fork &= self.forked_lineage == Some(revision.lineage);
         let Some((deltas, batch)) = steps else {
             self.release_deltas(now);
-            if let Some(Routes::Verified(replaced)) = &self.head {
+            if let Some(Routes::Verified(replaced)) = &self.head
+                && !is_loss_known
+            {
                 self.losses.record_replacement((replaced, &self.log), &head, &mut self.store);
             }
             self.store.request_snapshot_write();

@@ -75,7 +75,10 @@ impl ScenarioScheduler {
                     rooms.entry(&specs[index].room).or_default().push(index);
                 }
                 let busiest = rooms.into_values().max_by_key(|relays| {
-                    relays.iter().map(|&index| status.get_listener_count(index)).sum::<usize>()
+                    relays
+                        .iter()
+                        .map(|&index| status.get_listener_count(index))
+                        .fold(0, usize::saturating_add)
                 });
                 let targets = busiest.unwrap_or_default();
                 let requested_count = targets.len().max(1);

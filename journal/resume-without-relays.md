@@ -19,8 +19,13 @@ among 1,000 relays one is always dead.
 The time is the median of the relays' clocks, since a power cut can reset one host's. The timeout is 24 s: relays that lost power with the
 control nodes have that long to boot, and then no lineage starts.
 
-Two conditions only reduce the chance of a loss, and the model does without them. Half of the relays must have answered. None of them may
-have shown the disks to be old, by newer routes, rejections or administration records; then the group waits for all, as before.
+Three conditions only reduce the chance of a loss, and the model does without them. Half of the relays must have answered. None of them may
+have shown the disks to be old, by newer routes, rejections or administration records; and no voter's
+database may have a new inode. Otherwise the group waits for all, as before.
+
+The inode came last. With the first two alone, the process case `version-given-twice` would have lost its mute: it restores every
+`data_dir` from a file copy, while the only relay with the mute is down. Applying a late relay's operations again was the other way out. It
+was not built, because an old unmute or move could override a dispatcher's newer decision.
 
 ## What the model found
 
@@ -34,7 +39,7 @@ The relay must find the loss, not the leader: a late relay can get the new linea
 
 ## Cost
 
-Promise 1 has one more limit. If every control disk is old, and only the silent relays hold a change, that change is now lost and reported;
+Promise 1 has one more limit. If every control disk is an old block-level snapshot, and only the silent relays hold a change, that change is now lost and reported;
 before, all changes waited for those relays. A new lineage also sends every relay a whole snapshot, and every headset a whole view.
 
 A frame passes only in its own lineage. Only lifts continued a burst across that change, so the first run on two full access points played

@@ -66,6 +66,8 @@ impl Disk {
             let Ok(()) = write_records(&mut self.records, self.manifest, &build_puts(&entries));
         }
         DiskState {
+            // A stale disk is a snapshot of a block device.
+            is_copy: false,
             entries,
             is_current,
             is_damaged: self.manifest.is_damaged,

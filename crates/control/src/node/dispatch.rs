@@ -173,6 +173,18 @@ impl Control {
         self.announce_changes();
     }
 
+    /// The wait for relays times out only while every voter has its original disk.
+    fn time_verification(&mut self) {
+        let is_unverified = self.consensus.get_store().is_unverified();
+        self.recovery.has_copied_disk &= self.is_recovering() || is_unverified;
+        let mut heartbeats = self.peers.iter_heartbeats(self.now);
+        let has_copied_disk =
+            self.recovery.has_copied_disk || heartbeats.any(|(_, peer)| peer.has_copied_disk);
+        if self.is_recovering() || !is_unverified || has_copied_disk {
+            self.verification_started_at = self.now;
+        }
+    }
+
     fn handle_relay_message(&mut self, relay: NodeId, message: RelayToControl) {
         let verification = self.leadership.as_mut().map(|leadership| &mut leadership.verification);
         let store = self.consensus.get_store();
@@ -570,9 +582,7 @@ impl Control {
 
     fn tick_leadership(&mut self) {
         self.update_leadership();
-        if self.is_recovering() || !self.consensus.get_store().is_unverified() {
-            self.verification_started_at = self.now;
-        }
+        self.time_verification();
         if !self.consensus.can_propose() {
             return;
         }

@@ -84,7 +84,7 @@ pub struct Control {
     next_tick_at: LocalTime,
     /// When there last was a leader, or a relay heard a control node that this one did not.
     majority_seen_at: LocalTime,
-    /// The last tick at which this node was recovering, or awaited no relay.
+    /// The last tick at which this node was recovering, awaited no relay, or knew of a copied disk.
     verification_started_at: LocalTime,
     consensus: Consensus,
     recovery: Recovery,
@@ -127,7 +127,7 @@ impl Control {
             next_tick_at: now,
             majority_seen_at: now,
             verification_started_at: now,
-            recovery: Recovery::new(&store, is_current, disk.has_damaged_files, rng.random()),
+            recovery: Recovery::new(&store, is_current, &disk, rng.random()),
             consensus: Consensus::new(node, store, rng.random())?,
             application: Application::new(&config),
             commit_times: CommitTimes::default(),

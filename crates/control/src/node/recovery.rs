@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use quayvox_protocol::storage::DiskState;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::NodeId;
 use rand::rngs::SmallRng;
@@ -43,10 +44,12 @@ pub(super) struct Recovery {
     pub needs_confirmation: bool,
     pub has_found_damage: bool,
     pub has_damaged_files: bool,
+    /// See `Heartbeat::has_copied_disk`.
+    pub has_copied_disk: bool,
 }
 
 impl Recovery {
-    pub fn new(store: &Store, is_current: bool, has_damaged_files: bool, seed: u64) -> Self {
+    pub fn new(store: &Store, is_current: bool, disk: &DiskState, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             incarnation: rng.random(),
@@ -58,7 +61,8 @@ impl Recovery {
             backup: store.compute_backup_id(),
             needs_confirmation: false,
             has_found_damage: store.is_damaged,
-            has_damaged_files,
+            has_damaged_files: disk.has_damaged_files,
+            has_copied_disk: disk.is_copy,
             rng,
         }
     }

@@ -162,6 +162,17 @@ fn rollback_that_a_relay_shows_waits_for_the_dead_relay() {
 }
 
 #[test]
+fn reboot_with_one_copied_disk_waits_for_the_dead_relay() {
+    for copied_node in 1..=3 {
+        let mut cluster = start_with_dead_relay();
+        cluster.get_host(copied_node).disk.is_copy = true;
+        (1..=3).for_each(|node| cluster.reboot_node(node));
+        cluster.advance_ms(60_000);
+        assert_refuses_changes(&mut cluster, 1);
+    }
+}
+
+#[test]
 fn routes_that_a_late_relay_discards_are_recorded_once() {
     let mut cluster = start_with_dead_relay();
     let old_disks = [1, 2, 3].map(|node| (node, cluster.copy_disk(node)));

@@ -6,6 +6,7 @@ mod damage_tests;
 mod directory;
 #[cfg(test)]
 mod faulty_storage;
+mod file_identity;
 mod image;
 mod owner;
 mod runtime_record;
@@ -75,6 +76,8 @@ pub struct Disk {
     replacement: Option<Vec<WriteOperation>>,
     record: RuntimeRecord,
     is_compaction_enabled: bool,
+    /// The data directory, while `DiskState::is_copy` holds.
+    copied_directory: Option<PathBuf>,
 }
 
 impl Disk {
@@ -86,11 +89,11 @@ impl Disk {
         owner: &DiskOwner,
     ) -> Result<(Self, DiskState), OpenDiskError> {
         let files = Box::new(DataDirectory::lock(data_directory)?);
-        let (disk, state) = Self::open_with(files, runtime_directory, owner)?;
-        Ok((
-            disk,
-            DiskState { has_damaged_files: count_damaged_files(data_directory) > 0, ..state },
-        ))
+        let (mut disk, state) = Self::open_with(files, runtime_directory, owner)?;
+        let is_copy = !file_identity::is_original(data_directory);
+        disk.copied_directory = is_copy.then(|| data_directory.into());
+        let has_damaged_files = count_damaged_files(data_directory) > 0;
+        Ok((disk, DiskState { has_damaged_files, is_copy, ..state }))
     }
 
     fn open_with(
@@ -111,6 +114,7 @@ impl Disk {
             replacement: None,
             record: RuntimeRecord::open(runtime_directory).map_err(convert_error)?,
             is_compaction_enabled: true,
+            copied_directory: None,
         };
         let mut is_current = false;
         if let Contents::Intact { manifest, .. } = contents {
@@ -126,7 +130,7 @@ impl Disk {
         }
         let entries = disk.adopt_contents(contents).map_err(OpenDiskError::Database)?;
         let is_damaged = disk.manifest.is_damaged;
-        Ok((disk, DiskState { entries, is_current, is_damaged, has_damaged_files: false }))
+        Ok((disk, DiskState { entries, is_current, is_damaged, ..DiskState::default() }))
     }
 
     fn adopt_contents(&mut self, contents: Contents) -> Result<Entries, redb::Error> {
@@ -173,6 +177,8 @@ impl Disk {
             _ => self.record.delete(),
         };
         commit_result.map_err(|error| WriteError(format!("data_dir: {error}")))?;
+        self.copied_directory
+            .take_if(|path| batch.is_current && file_identity::record_as_original(path).is_ok());
         record_result.map_err(|error| WriteError(format!("runtime_dir: {error}")))
     }
 

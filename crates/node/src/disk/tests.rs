@@ -156,6 +156,21 @@ impl Directories {
 }
 
 #[test]
+fn replaced_database_is_a_copy_until_the_node_is_current() {
+    let directories = Directories::with_one_batch();
+    let is_copy = || directories.open_disk().unwrap().1.is_copy;
+    assert!(!is_copy());
+    let [path, copy] = [DATABASE_FILE_NAME, "copy"].map(|name| directories.data.path().join(name));
+    fs::copy(&path, &copy).unwrap();
+    fs::rename(&copy, &path).unwrap();
+    for is_current in [false, true] {
+        assert!(is_copy());
+        directories.write_batch(&WriteBatch { is_current, ..create_batch(2, vec![2]) });
+    }
+    assert!(!is_copy());
+}
+
+#[test]
 fn stale_disk_is_not_current_even_after_more_writes() {
     let directories = Directories::with_one_batch();
     let path = directories.data.path().join(DATABASE_FILE_NAME);

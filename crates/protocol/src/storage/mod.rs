@@ -25,6 +25,8 @@ pub struct DiskState {
     pub is_damaged: bool,
     /// A damaged file was set aside, possibly by an earlier process, and is still there.
     pub has_damaged_files: bool,
+    /// The files are new, or were copied since the node last wrote a batch with `is_current`.
+    pub is_copy: bool,
 }
 
 /// The condition of a node's disk, from best to worst.

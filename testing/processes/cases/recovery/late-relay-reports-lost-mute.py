@@ -7,7 +7,7 @@ With `--control` the disks are intact, so the mute must hold and nothing may be 
 import shutil
 import time
 
-from testbed import require, run_scenario, wait_until
+from testbed import run_scenario, wait_until
 
 
 def run_test(cluster, is_control):
@@ -30,7 +30,8 @@ def run_test(cluster, is_control):
     other.start_process()
     if not wait_until(lambda: cluster.try_ctl("channel", "add", "Yard").returncode == 0, 40):
         return "changes are refused 40 s after the reboot"
-    require("data_lost" not in cluster.get_problem_kinds(), "a loss is reported before the return")
+    if "data_lost" in cluster.get_problem_kinds():
+        return "a loss is reported before the return"
     holder.start_process("rebooted")
 
     def list_losses():

@@ -33,6 +33,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Confirmation by effect](confirmation.md)
 - [What a roster means](rosters.md)
 - [A roster during a shift change](roster-conflicts.md)
+- [People from an HR export and from SCIM](user-sync.md)
 - [Employee numbers and shared names](employee-numbers.md)
 - [Clicks on lists that change](console-pointer.md)
 - [Rendering the board](console-rendering.md)

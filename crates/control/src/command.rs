@@ -49,7 +49,7 @@ pub struct Request {
     pub availability: Option<Availability>,
     #[prost(
         oneof = "Command",
-        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83, 120, 121"
+        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83, 110, 120, 121"
     )]
     pub command: Option<Command>,
 }
@@ -157,6 +157,9 @@ pub enum Command {
     /// Suspends the pending scheduled change with this id, after an adoption. From rules version 3.
     #[prost(string, tag = 83)]
     SuspendScheduled(String),
+    /// An identity provider's edit through SCIM. From rules version 4.
+    #[prost(message, tag = 110)]
+    Provision(Box<crate::Provision>),
     /// Records or updates a session from an OpenID provider. From rules version 4.
     #[prost(message, tag = 120)]
     PutProviderSession(Box<crate::ProviderSession>),

@@ -15,6 +15,7 @@ mod parse;
 mod plan;
 mod preview;
 mod replacement;
+pub mod scim;
 mod sheet;
 mod sheet_layout;
 mod staff;

@@ -20,6 +20,7 @@ mod rosters;
 mod rotation;
 mod route_archive;
 mod schedules;
+mod scim;
 mod sessions;
 mod uploads;
 mod user_sync;
@@ -93,6 +94,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
     add_shared_definitions(&mut document);
     router
         .route("/openapi.json", get(axum::Json(Arc::new(document))))
+        .nest(scim::BASE_PATH, scim::build_router())
         .fallback(serve_console)
         .method_not_allowed_fallback(reject_unknown_endpoint)
         .layer(axum::middleware::from_fn_with_state(BodyBudget::default(), attach_reservation))

@@ -129,6 +129,7 @@ impl State {
                 self.publish_revocation(request);
                 return Ok(());
             }
+            Command::Provision(provision) => return self.execute_provision(request, provision),
             Command::RunScheduled(run) => return self.run_schedule(request, run, prepared),
             Command::Restore(restore) => {
                 *self = match request.has_rule(Rule::CurrentCommands) {
@@ -257,7 +258,11 @@ impl State {
         committed.map_or_else(|| self.execute_change(request, command), Ok)
     }
 
-    fn execute_change(&mut self, request: &Request, command: &ChangeCommand) -> EditResult {
+    pub(super) fn execute_change(
+        &mut self,
+        request: &Request,
+        command: &ChangeCommand,
+    ) -> EditResult {
         if !request.has_rule(Rule::CurrentCommands) {
             return replay::changes::execute_change(self, request, command);
         }

@@ -104,6 +104,8 @@ struct StateRecord {
     /// In the same order.
     #[prost(bool, repeated, tag = 122)]
     repair_flags: Vec<bool>,
+    #[prost(message, repeated, tag = 170)]
+    provisioned_users: Vec<ProvisionedUser>,
     #[prost(message, repeated, tag = 130)]
     places: Vec<Place>,
 }
@@ -172,6 +174,7 @@ impl State {
             enrolment_revocation_count: self.enrolments.revocation_count,
             certificates: clone_records(self.certificates.records.values()),
             badges: self.badges.to_stored(),
+            provisioned_users: clone_records(self.provisioned_users.records.values()),
             places: self.places.iter_places().cloned().collect(),
             voices: self.voices.iter_records().cloned().collect(),
             schedules: clone_records(self.schedules.records.values()),
@@ -252,6 +255,7 @@ impl State {
             },
             badges: record.badges.unwrap_or_default().into(),
             places: record.places.into_iter().collect(),
+            provisioned_users: record.provisioned_users.into_iter().collect(),
             voices: record.voices.into_iter().collect(),
             schedules: Schedules {
                 records: index_records(record.schedules, |schedule| schedule.id.clone()),

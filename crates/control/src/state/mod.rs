@@ -30,6 +30,7 @@ mod prepared;
 mod prepared_tests;
 mod principals;
 mod provider_sessions;
+mod provisioning;
 mod recording_right;
 mod records;
 mod replay;
@@ -74,6 +75,7 @@ pub use places::{Place, PlaceImport, Places};
 pub use prepared::PreparedRequest;
 pub use principals::{Principals, TOKEN_ACTOR_PREFIX};
 pub use provider_sessions::ProviderSession;
+pub use provisioning::{Provision, ProvisionedUser, ProvisionedUsers};
 pub use recording_right::RecordingRight;
 pub use records::*;
 pub(crate) use replay::{RULES_VERSION, Rule};
@@ -90,6 +92,7 @@ pub struct State {
     pub enrolments: Enrolments,
     pub certificates: Certificates,
     pub badges: Badges,
+    pub provisioned_users: ProvisionedUsers,
     pub places: Places,
     voices: voices::Voices,
     pub schedules: Schedules,

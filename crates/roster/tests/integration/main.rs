@@ -4,4 +4,5 @@ mod numbers;
 mod replacement;
 mod roster;
 mod saved_files;
+mod scim;
 mod staff;

@@ -23,4 +23,4 @@ search does: 0.61 to 0.83 s in three requests, for 600,000 operations (dev profi
 ## The recording right's `base_version`
 
 It is checked against a linearizable read just before the command is submitted, and not when the entry applies, because a 0.2.1 node would ignore a new field and
-diverge. That closes the window of an open dialog. An account edit that commits between the read and the entry is still not detected; moving the check into the entry needs a new rules version.
+diverge. That closes the window of an open dialog. From rules version 4, the entry repeats the check, for an edit that commits between the read and the entry.

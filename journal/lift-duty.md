@@ -70,3 +70,7 @@ On real processes with 4 cores, `critical-120` was 99.998% and 99.995% on time. 
 ## What remains
 
 Headsets and relays of 0.2.1 state no duty, so a relay infers one for them, in `assume_duty`, and converts the list in `flat_lists.rs`. Both can go with that release.
+
+Above 32 headsets, no record says which channel a holder of the speak right has selected, so each counts as the departed speaker's successor.
+Counting only those who have spoken gave that missing alarm, but also alarmed all 33 listeners whenever the only recent talker went off shift.
+It was reverted. The relay's list would have to carry each headset's selection.

@@ -95,6 +95,7 @@ async fn set_recording_right(
             "{actor:?} is an admin, who always has this right"
         )));
     }
+    // The log entry repeats this check for an account, except during an upgrade.
     if let Some(version) = request.base_version
         && !state.has_key(&caller.actor, &request.key)
         && super::access::find_principal(&state, &actor)
@@ -103,7 +104,8 @@ async fn set_recording_right(
         let message = format!("{actor:?} was changed after you read it; review it first");
         return Err(super::changes::reject_as_conflict(message));
     }
-    let right = RecordingRight { actor, is_granted: request.granted };
+    let right =
+        RecordingRight { actor, is_granted: request.granted, base_version: request.base_version };
     caller.submit_command(&request.key, Command::SetRecordingRight(right)).await?;
     Ok(Json(request))
 }

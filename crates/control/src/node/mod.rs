@@ -162,7 +162,7 @@ impl Control {
             if upgrade::needs_newest_rules(&request) {
                 return self.requests.refuse_request(now, crate::Refusal::UpgradeIncomplete);
             }
-            request.rules_version = request.rules_version.min(upgrade::PREVIOUS_RULES_VERSION);
+            upgrade::use_previous_rules(&mut request);
         }
         self.now = now;
         let id = if LargeRequests::is_large(&request) && self.is_ready() {

@@ -37,6 +37,14 @@ impl Control {
     }
 }
 
+/// Removes the checks that a node of the previous release would not make.
+pub(super) fn use_previous_rules(request: &mut Request) {
+    request.rules_version = request.rules_version.min(PREVIOUS_RULES_VERSION);
+    if let Some(Command::SetRecordingRight(right)) = &mut request.command {
+        right.base_version = None;
+    }
+}
+
 /// Returns whether `request` has anything that the previous release does not know.
 pub(super) fn needs_newest_rules(request: &Request) -> bool {
     match &request.command {

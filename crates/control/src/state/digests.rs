@@ -35,6 +35,7 @@ pub(super) fn compute_fingerprint(request: &Request) -> u32 {
             (schedule.due_at_ms, schedule.name_ids, schedule.needs_admin) = Default::default()
         }
         Command::RevokeSessions(revocation) => revocation.has_account_digest = false,
+        Command::SetRecordingRight(right) => right.base_version = None,
         Command::Restore(restore) => restore.min_lineage = 0,
         _ => {}
     }

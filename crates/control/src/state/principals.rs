@@ -213,7 +213,10 @@ impl Principals {
         Ok(format!("remove account {:?}", target.name))
     }
 
-    fn require_account(&self, target: &AccountTarget) -> Result<&Arc<Account>, Rejection> {
+    pub(super) fn require_account(
+        &self,
+        target: &AccountTarget,
+    ) -> Result<&Arc<Account>, Rejection> {
         let AccountTarget { name, base_version } = target;
         let account = self.find_account(name).ok_or_else(|| reject_as_missing("account", name))?;
         if base_version.is_some_and(|version| version != account.version) {

@@ -6,7 +6,7 @@ use quayvox_routing::fold_name;
 
 use super::principals::{Principals, TOKEN_ACTOR_PREFIX};
 use super::validation::reject_as_missing;
-use crate::Rejection;
+use crate::{AccountTarget, Rejection};
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct RecordingRight {
@@ -15,6 +15,9 @@ pub struct RecordingRight {
     pub actor: String,
     #[prost(bool, tag = 2)]
     pub is_granted: bool,
+    /// For an account, as [`AccountTarget::base_version`].
+    #[prost(uint64, optional, tag = 3)]
+    pub base_version: Option<u64>,
 }
 
 impl RecordingRight {
@@ -24,13 +27,17 @@ impl RecordingRight {
         principals: &mut Principals,
         version: u64,
     ) -> Result<String, Rejection> {
-        let Self { actor, is_granted } = self;
+        let Self { actor, is_granted, base_version } = self;
         let token_name = actor.strip_prefix(TOKEN_ACTOR_PREFIX).map(fold_name);
         let mut tokens = principals.tokens.values();
         if let Some(token) = tokens.find(|token| Some(fold_name(&token.name)) == token_name) {
             let token = crate::Token { can_play_recordings: *is_granted, ..(**token).clone() };
             principals.tokens.insert(token.hash.clone(), token.into());
         } else {
+            if token_name.is_none() {
+                let target = AccountTarget { name: actor.clone(), base_version: *base_version };
+                principals.require_account(&target)?;
+            }
             let account = principals.accounts.get_mut(&fold_name(actor));
             let kind = if token_name.is_some() { "token" } else { "account" };
             let account = Arc::make_mut(account.ok_or_else(|| reject_as_missing(kind, actor))?);

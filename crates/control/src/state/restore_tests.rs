@@ -24,7 +24,7 @@ impl Port {
     }
 
     fn set_recording_right(&mut self, actor: &str, is_granted: bool) {
-        let right = RecordingRight { actor: actor.into(), is_granted };
+        let right = RecordingRight { actor: actor.into(), is_granted, base_version: None };
         self.apply_command(Command::SetRecordingRight(right)).unwrap();
     }
 
@@ -39,6 +39,23 @@ impl Port {
 
 fn build_schedule(id: &str) -> Command {
     Command::Schedule(ScheduledChange { id: id.into(), due_at_ms: i64::MAX, ..Default::default() })
+}
+
+#[test]
+fn a_recording_right_conflicts_with_an_edit_of_its_account_that_commits_first() {
+    let mut port = Port::new();
+    let account =
+        Account { name: "dana".into(), password_hash: "hash".into(), ..Account::default() };
+    port.apply_command(Command::CreateAccount(account)).unwrap();
+    let version = port.state.principals.find_account("dana").unwrap().version;
+    let results = [version + 1, version].map(|version| {
+        let right =
+            RecordingRight { actor: "dana".into(), is_granted: true, base_version: Some(version) };
+        port.apply_command(Command::SetRecordingRight(right))
+            .err()
+            .map(|rejection| rejection.kind())
+    });
+    assert_eq!(results, [Some(RejectionKind::Conflict), None]);
 }
 
 #[test]

@@ -34,6 +34,7 @@ class Upgrade:
     def __init__(self, cluster, previous_program):
         self.cluster, self.new_program = cluster, cluster.binary
         self.failures, self.stage, self.roster_count = [], "start", 0
+        self.upgraded_names = set()
         cluster.binary = previous_program
         cluster.start_cluster(
             ("north", "north", "south"), {"north": 2, "south": 2}, 2, channels=["Yard"]
@@ -178,6 +179,15 @@ class Upgrade:
             self.cluster.start_node(name)
         if not self.cluster.wait_for_health():
             self.record_failure("a node is not healthy")
+        self.upgraded_names.add(name)
+
+        def list_versioned_names():
+            nodes = self.cluster.get_json("status", node=self.cluster.controls[0].name)["nodes"]
+            return {node["name"] for node in nodes if node["software_version"]}
+
+        with self.use_new_program():
+            if not wait_until(lambda: list_versioned_names() == self.upgraded_names, 10):
+                self.record_failure(f"only {list_versioned_names()} show a software version")
 
     def check_logs(self):
         def list_states():

@@ -24,7 +24,8 @@ def test_history_shows_talk_time_peaks_headroom_and_an_outage(console, cluster, 
         wait_until(lambda: find_row("sites", "site-1")["total"]["outage_s"] > outage_s + 1)
 
     console.open_page("History")
-    expect(console.find_region("Quality by site").get_by_role("row").last).to_contain_text("outage")
+    rows = console.find_region("Quality by site").get_by_role("row")
+    expect(rows.filter(has_text="site-1")).to_contain_text("outage")
     expect(console.find_region("Headroom of relays").get_by_role("img")).to_have_count(len(relays))
     console.page.get_by_label("Access point or channel").fill(crew.channel)
     console.click_button("Show")

@@ -60,3 +60,13 @@ def test_worst_access_point_power_save_and_lost_link_are_shown(
         console.open_page("Cluster")
         rows = console.page.locator(".access-points tbody tr")
         expect(rows).to_contain_text(["02:00:00:01:00:00", "02:00:00:00:00:00"])
+
+        console.open_page("History")
+        console.click_button("Name access points")
+        content = b"BSSID;Name;Site\n02-00-00-01-00-00;Berth 3;site-1\n"
+        file = {"name": "places.csv", "mimeType": "text/csv", "buffer": content}
+        console.page.get_by_label("CSV or XLSX file").set_input_files(file)
+        console.submit_dialog()
+        rows = console.find_region("Quality by access point").locator("tbody tr")
+        expect(rows).to_contain_text(["Berth 3", "02:00:00:00:00:00"])
+        assert cluster.run_ctl("quality")["access_points"][0]["place"] == "Berth 3"

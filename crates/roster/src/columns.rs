@@ -13,6 +13,7 @@ pub const MAX_HEADER_ROW_COUNT: usize = 50;
 pub enum Layout {
     Roster,
     StaffList,
+    Places,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +29,7 @@ pub enum Column {
     },
     Badge,
     Status,
+    Bssid,
     Ignored,
 }
 
@@ -37,6 +39,14 @@ impl Column {
         let is_roster = layout == Layout::Roster;
         let letters: String =
             text.to_lowercase().chars().filter(|character| character.is_alphabetic()).collect();
+        if layout == Layout::Places {
+            return match letters.as_str() {
+                "bssid" | "mac" | "macaddress" | "macadresse" => Self::Bssid,
+                "name" | "navn" | "place" | "location" | "accesspoint" | "apname" => Self::Name,
+                "site" | "terminal" | "sted" => Self::Site,
+                _ => Self::Ignored,
+            };
+        }
         match letters.as_str() {
             "name" | "fullname" | "employeename" | "staffname" | "navn" | "medarbejder"
             | "medarbejdernavn" | "fuldenavn" | "fuldtnavn" => Self::Name,
@@ -103,6 +113,7 @@ impl Header {
 
     fn identifies_users(&self) -> bool {
         self.count_columns(Column::Name) + self.count_columns(Column::FamilyName) > 0
+            || self.count_columns(Column::Bssid) > 0
             || (self.count_columns(Column::Number) > 0
                 && self.columns.values().any(|kind| {
                     matches!(kind, Column::Channel { .. } | Column::Badge | Column::Status)

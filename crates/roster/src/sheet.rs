@@ -35,6 +35,10 @@ pub enum ParseRosterError {
     )]
     NoStaffHeader,
     #[error(
+        "no header row was found; a list of places is a CSV or XLSX file with the columns BSSID, Name and Site"
+    )]
+    NoPlacesHeader,
+    #[error(
         "row {row}: the header has no employee number column; name a visible one Employee ID (Medarbejdernr.). Ignored columns: {ignored:?}"
     )]
     NoNumberColumn { row: usize, ignored: Vec<String> },
@@ -71,6 +75,7 @@ impl Layout {
         match self {
             Self::Roster => ParseRosterError::NoHeader,
             Self::StaffList => ParseRosterError::NoStaffHeader,
+            Self::Places => ParseRosterError::NoPlacesHeader,
         }
     }
 }
@@ -100,6 +105,7 @@ pub struct Record {
     pub entry: Entry,
     pub badge: Option<String>,
     pub status: Option<String>,
+    pub bssid: Option<String>,
 }
 
 impl Sheet {
@@ -134,6 +140,7 @@ impl Sheet {
             (Column::Site, "site"),
             (Column::Badge, "badge"),
             (Column::Status, "status"),
+            (Column::Bssid, "BSSID"),
         ] {
             if header.count_columns(kind) > 1 {
                 return Err(ParseRosterError::RepeatedColumn { row: header_row.number, column });
@@ -254,7 +261,7 @@ fn parse_record(
         |cell: &&Cell| matches!(header.columns.get(&cell.column), Some(Column::Channel { .. }));
     let memberships = Vec::with_capacity(cells.iter().filter(is_channel).count());
     let mut entry = Entry { row, memberships, ..Entry::default() };
-    let (mut badge, mut status) = (None, None);
+    let (mut badge, mut status, mut bssid) = (None, None, None);
     // The kind of the column that has already used the value of the current merged range.
     let mut used_as = None;
     let mut previous_text = String::new();
@@ -299,10 +306,11 @@ fn parse_record(
             }
             Column::Badge => badge = Some(remove_number_format(&text)),
             Column::Status => status = Some(text),
+            Column::Bssid => bssid = Some(text),
             Column::Ignored => {}
         }
     }
-    Ok(Record { entry, badge, status })
+    Ok(Record { entry, badge, status, bssid })
 }
 
 /// Recognizes a long number as a spreadsheet saves it, such as `1,23457E+11`. `12E45` is hexadecimal.

@@ -109,8 +109,7 @@ impl Routes {
 }
 
 fn find_named_user(snapshot: &Snapshot, name: &str) -> Option<Arc<User>> {
-    let name = NameResolver::new(snapshot).resolve_reference(EntityKind::User, name);
-    snapshot.find_user(&name).map(|user| snapshot.users[&user.id].clone())
+    snapshot.find_user(name).or_else(|| snapshot.find_user_by_number(name)).cloned()
 }
 
 /// Calls `visit` with the snapshot at the start of `interval`, and with each later one in it. Returns
@@ -138,6 +137,8 @@ fn visit_snapshots(
 impl PersonHistory {
     /// `name` selects the last person who had it in `interval`, or else the one who has it now.
     pub fn from_audit_log(state: &NodeState, name: &str, interval: &Interval) -> Option<Self> {
+        // Resolved once, because a miss reads every user.
+        let name = &*NameResolver::new(&state.snapshot).resolve_name(EntityKind::User, name);
         let mut named = None;
         visit_snapshots(state, interval, |snapshot, _| {
             named = find_named_user(snapshot, name).or(named.take());

@@ -50,7 +50,7 @@ async fn get_history(caller: Caller, Query(query): Query<HistoryQuery>) -> HttpR
 }
 
 /// Export one table of the history, with every row in each interval
-#[utoipa::path(get, path = "/v1/history/csv/{table}", params(("table" = HistoryTable, Path), HistoryQuery),
+#[utoipa::path(get, path = "/v1/history/csv/{table}", params(("table" = inline(HistoryTable), Path), HistoryQuery),
     responses((status = OK, content_type = "text/csv", body = String)))]
 async fn export_history(
     caller: Caller,

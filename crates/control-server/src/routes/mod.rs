@@ -13,6 +13,7 @@ mod history;
 mod live;
 mod openid;
 mod person_timeline;
+mod places;
 mod recordings;
 mod recovery;
 mod renewal;
@@ -80,6 +81,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(history::build_router())
         .merge(live::build_router())
         .merge(openid::build_router())
+        .merge(places::build_router())
         .merge(recordings::build_router())
         .merge(recovery::build_router())
         .merge(renewal::build_router())

@@ -24,6 +24,7 @@ mod operations;
 mod rebuild;
 #[cfg(feature = "sound")]
 mod relay_addresses;
+mod reports;
 mod rights;
 mod routing;
 mod shift;

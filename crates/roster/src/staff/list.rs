@@ -32,12 +32,14 @@ impl StaffList {
         if let Some(row) = sheet.truncated_row {
             return Err(ParseRosterError::Truncated(row));
         }
-        let (rows, omissions) = sheet.parse_records(|Record { entry, badge, status }| {
-            let (row, name, number, site) = (Some(entry.row), entry.name, entry.number, entry.site);
-            let badge = badge.map(|badge| normalize_spacing(&badge).into_owned());
-            let badge = badge.filter(|badge| !is_badge_placeholder(badge));
-            (PersonEntry { row, name, number, site, badge }, status)
-        })?;
+        let (rows, omissions) =
+            sheet.parse_records(|Record { entry, badge, status, .. }| {
+                let (row, name, number, site) =
+                    (Some(entry.row), entry.name, entry.number, entry.site);
+                let badge = badge.map(|badge| normalize_spacing(&badge).into_owned());
+                let badge = badge.filter(|badge| !is_badge_placeholder(badge));
+                (PersonEntry { row, name, number, site, badge }, status)
+            })?;
         Ok(Self { rows, omissions })
     }
 

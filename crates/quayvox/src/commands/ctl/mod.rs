@@ -14,6 +14,7 @@ mod node_enrolment;
 mod nodes;
 mod output;
 mod patches;
+mod places;
 mod recordings;
 mod recovery;
 mod rosters;
@@ -94,6 +95,9 @@ enum Command {
     /// Export recordings, and list what was said and heard
     #[command(subcommand, after_help = "Example:\n  quayvox ctl recording grant mette")]
     Recording(recordings::RecordingCommand),
+    /// Name access points
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl place import access-points.csv")]
+    Place(places::PlaceCommand),
     /// Manage sites
     #[command(subcommand, after_help = "Example:\n  quayvox ctl site add North")]
     Site(sites::SiteCommand),
@@ -147,6 +151,7 @@ fn check_preconditions(command: &Command, options: &GlobalOptions) -> anyhow::Re
         | Command::Recovery(_)
         | Command::Enrolment(_)
         | Command::Ca(_)
+        | Command::Place(_)
         | Command::Recording(_) => (false, false),
         Command::Access(_) | Command::Schedule(_) => (false, true),
         _ => (true, true),
@@ -181,6 +186,7 @@ async fn dispatch_command(
         Command::Schedule(command) => schedules::run_command(command, &context?).await,
         Command::Roster(command) => rosters::run_command(command, &context?).await,
         Command::Recording(command) => recordings::run_command(command, &context?).await,
+        Command::Place(command) => places::run_command(command, &context?).await,
         Command::Site(command) => sites::run_command(command, &context?).await,
         Command::Node(command) => nodes::run_command(command, context, is_json).await,
         Command::Recovery(command) => recovery::run_command(command, &context?).await,

@@ -45,6 +45,12 @@ impl AlertChannelTable {
             .retain(|connection, report| is_open(*connection) || report.revision > revision);
     }
 
+    /// Treats the report of `connection` as that of a closed connection. Its next update has no base.
+    pub fn retire_report(&mut self, connection: ConnectionId) {
+        let report = self.reports.remove(&connection);
+        self.reports.extend(report.map(|report| (ConnectionId(!connection.0), report)));
+    }
+
     /// Returns the newest report of the channel of `sender`. One that is older than `view` is ignored,
     /// because one of its speakers may be muted at the view's version.
     fn find_slice(&self, view: &View, sender: UserId) -> Option<&Arc<ChannelSlice>> {

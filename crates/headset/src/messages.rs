@@ -76,27 +76,29 @@ impl Headset {
                     HeadsetMessage::Instance(self.instance.build_message(now)),
                     outputs,
                 );
-                record_enrolment(&mut self.store, true);
-                self.verify_selection(now, attached.selection_serial);
-                self.link_monitor.record_attachment();
+                if connections.iter_active().any(|session| session.connection == connection) {
+                    record_enrolment(&mut self.store, true);
+                    self.verify_selection(now, attached.selection_serial);
+                    self.link_monitor.record_attachment();
+                    self.emergencies.expedite_offers(now);
+                }
                 for message in self.device_reports.iter_messages() {
                     send_message(connection, message, &mut self.outputs);
                 }
                 if let Some(confirmation) = self.rights.build_confirmation() {
                     send_message(connection, confirmation, &mut self.outputs);
                 }
-                self.emergencies.expedite_offers(now);
                 self.offer_alerts(now);
             }
             RelayMessage::Refused(refused) => {
                 // A relay that refuses a new connection may only be behind.
                 let is_attached =
-                    connections.sessions.iter().any(|session| session.connection == connection);
+                    connections.iter_active().any(|session| session.connection == connection);
                 if refused.reason() == RefusalReason::NotEnrolled {
                     if is_attached {
                         self.listener.discard_audio(|_| true, outputs);
                     }
-                    if is_attached || connections.sessions.is_empty() {
+                    if is_attached || connections.iter_active().next().is_none() {
                         record_enrolment(&mut self.store, false);
                     }
                 }
@@ -115,6 +117,10 @@ impl Headset {
                         outputs.commands.push_back(TransportCommand::Close { connection });
                     }
                 }
+            }
+            RelayMessage::Dormant(()) => {
+                self.presence.remove_reports(connection);
+                self.alert_channels.retire_report(connection);
             }
             RelayMessage::Drain(()) => connections.handle_drain(now, connection),
             RelayMessage::Topology(bytes) => match Topology::decode(&bytes).map(Arc::new) {

@@ -50,6 +50,8 @@ pub struct RelayStatus {
     #[serde(default)]
     pub is_disk_failing: bool,
     pub session_count: usize,
+    /// Not included in `session_count`.
+    pub dormant_session_count: usize,
     /// Reachable headsets that use this relay as their primary.
     pub primary_listener_count: usize,
     pub control_connection_count: usize,

@@ -121,6 +121,9 @@ pub(crate) struct SessionSetup {
     pub link: Link,
     /// Unknown to the headset, so that it cannot predict a challenge.
     pub token_secret: u64,
+    pub is_dormant: bool,
+    /// See `Attach::accepts_dormant`.
+    pub accepts_dormant: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -185,6 +188,8 @@ pub(crate) enum Observation {
     SessionChanged(ConnectionId, SessionState),
     SessionRoamed(ConnectionId, SocketAddr),
     SessionExpired(ConnectionId),
+    /// It has been silent for `SESSION_TIMEOUT`, and becomes dormant next.
+    SessionTimedOut(ConnectionId),
     /// The user's headset with this device tag has announced a power-off or a sign-out, with
     /// `SupervisionRecord::run`.
     HeadsetDeparted(UserId, u8, Option<u32>),
@@ -231,6 +236,7 @@ pub(crate) struct SessionState {
     pub is_reachable: bool,
     pub has_received_datagram: bool,
     pub is_primary: bool,
+    pub mode: quayvox_protocol::datagram::SessionMode,
     pub applied: Option<Revision>,
     pub talk_channel: Option<ChannelId>,
 }
@@ -266,6 +272,13 @@ pub(crate) enum Transfer {
     },
     /// From the trunk worker, after each change and periodically: whether all trunks are down.
     Isolation(bool),
+    /// To the trunk worker, periodically: dormant sessions name this relay.
+    WatchRelay(NodeId),
+    /// From the trunk worker, after each change of a watched relay.
+    RelaySilence {
+        node: NodeId,
+        is_silent: bool,
+    },
 }
 
 /// A set of trunk paths.

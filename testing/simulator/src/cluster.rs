@@ -164,10 +164,15 @@ impl Cluster {
         }
     }
 
-    pub fn count_unready_headsets(&self) -> usize {
+    /// With `needs_dormant`, a headset that lacks a dormant session counts too.
+    pub fn count_unready_headsets(&self, needs_dormant: bool) -> usize {
         let headsets = self.sites.iter().flat_map(|site| &site.headsets);
         headsets
-            .filter(|headset| !headset.get_engine().is_some_and(|engine| engine.is_ready()))
+            .filter(|headset| {
+                !headset.get_engine().is_some_and(|engine| {
+                    engine.is_settled() || engine.is_ready() && !needs_dormant
+                })
+            })
             .count()
     }
 

@@ -24,7 +24,7 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// Runs the cluster until it has a leader and every headset is connected.
+    /// Runs the cluster until it has a leader and every headset has all of its sessions.
     pub fn start(
         scenario: &Scenario,
         population: Population,
@@ -34,7 +34,8 @@ impl Simulation {
         let time_step = cluster.compute_time_step();
         loop {
             let has_leader = cluster.find_leader().is_some_and(|(_, leader)| leader.is_ready());
-            let unready_count = cluster.count_unready_headsets();
+            let unready_count = cluster
+                .count_unready_headsets(cluster.now + Duration::from_secs(10) < START_DEADLINE);
             if has_leader && unready_count == 0 {
                 break;
             }

@@ -1,491 +1,498 @@
-//! Chooses the relays and sites to dial. A silent session stays open meanwhile, because its link
-//! may come back sooner than a handshake completes.
+//! Chooses the next relay to attach to. A *search* probes the candidates in rounds, and takes the
+//! first that answers. With no working session it runs at once and until it succeeds. Any other
+//! search waits for the headset's *turn*, so that a cell's or a site's handshakes are spread out.
 
 use std::time::Duration;
 
-use quayvox_protocol::access::SESSION_TIMEOUT;
-use quayvox_protocol::datagram::LinkIndex;
+use quayvox_protocol::datagram::{LineProbe, LinkIndex, SessionMode};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, Node, NodeId, SiteId};
+use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, NodeId};
+use smallvec::SmallVec;
 
-use super::cell_sensor::MIN_PROBE_SILENCE;
-use super::dial_probe::DialProbe;
-use super::handshake_pacer::Service;
 use super::path::PING_INTERVAL;
+use super::relay_table::{MAX_UNANSWERED_COUNT, ROUND_INTERVAL};
 use super::session::SUSPICION_TIMEOUT;
 use super::{Connections, RelaySession};
 use crate::outputs::Outputs;
-use crate::repair::{CongestionLevel, LineUse};
+use crate::repair::LineUse;
 
-const SESSION_COUNT: usize = 2;
-/// How long a new session at another site may take to become live.
-const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
-/// After this long with no result, the next relay is tried in parallel.
-const ATTEMPT_DELAY: Duration = Duration::from_millis(1500);
-/// Replaces `ATTEMPT_DELAY` once an attached headset has lost all of its relays.
-const URGENT_ATTEMPT_DELAY: Duration = Duration::from_millis(200);
-/// A silent relay that has sent no reset is dialled again after this long. A collapsed cell recovers
-/// sooner, unless its headsets start handshakes.
+/// A primary and a standby.
+const ACTIVE_SESSION_COUNT: usize = 2;
+/// With the dormant ones, at the headset's site. The fourth relay is the first spare, if any.
+const LOCAL_SESSION_COUNT: usize = MIN_ACTIVE_RELAY_COUNT + 1;
+const MAX_ATTEMPT_COUNT: usize = 4;
+/// The most relays in one round. The others follow in later rounds.
+const MAX_ROUND_SIZE: usize = 16;
+/// Later rounds are this far apart for each candidate, within `SLOW_ROUND_INTERVALS`.
+const FAST_ROUND_COUNT: u32 = MAX_UNANSWERED_COUNT + 2;
+const SLOW_ROUND_INTERVAL_PER_RELAY: Duration = Duration::from_millis(100);
+const SLOW_ROUND_INTERVALS: [Duration; 2] =
+    [Duration::from_millis(200), Duration::from_millis(500)];
+/// Once probes are answered, silent sessions have this long to answer too: if the link never failed,
+/// and after an outage, from which a whole cell may return together.
+const SESSION_GRACES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(300)];
+/// A silent session that its relay has not reset is replaced after this long.
 const RECONNECT_DELAY: Duration = Duration::from_millis(1500);
-/// While relays are tried one at a time, one turn in this many also tries another site.
-const REMOTE_TURN_PERIOD: usize = 3;
-/// After this long with no datagram from any relay, another site is tried. A supervised headset
-/// waits half as long, and so dials before the others. So does one whose probe was answered.
-const SITE_SILENCE: Duration = Duration::from_millis(450);
-/// A starting headset probes relays after this long with no connection.
-const INITIAL_SEARCH_DELAY: Duration = Duration::from_millis(250);
-/// How often the choice is reconsidered while a relay is missing.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A starting headset waits this long for its first relay before it dials the second, and as long
+/// again before it takes that as its primary.
+const RACE_DELAY: Duration = Duration::from_millis(30);
+/// After a fallback, the relay has found a limited line within this time.
+const LINE_TEST_DURATION: Duration = Duration::from_secs(2);
+/// One cell carries a handshake this often beside its speech, and has up to 40 headsets.
+const CELL_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
+const CELL_HEADSET_COUNTS: [u32; 2] = [5, 40];
+/// A relay has time for a handshake this often.
+const RELAY_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(2);
 
-#[derive(Default)]
-pub(super) struct Dialer {
-    /// A session was live at the previous update.
-    was_live: bool,
-    /// The calls of `connect_next_relay` that started attempts.
-    turn_count: usize,
-}
+type Candidates = SmallVec<[(NodeId, SessionMode); 8]>;
 
-/// The state of some relays of one site.
-struct Candidates {
-    /// The relays that are live or pending.
-    available_count: usize,
-    untried_relays: Vec<NodeId>,
-}
-
+/// What a search knows of one candidate.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Availability {
-    Live,
-    /// A recent attempt is expected to succeed.
-    Pending,
-    /// Not attached, and may be tried now.
-    Untried,
-    /// Silent, slow to connect, or in its retry delay.
+enum Verdict {
+    /// Its attempt has stalled, or it is in its retry delay.
     Unavailable,
+    /// It does not answer, or its silent session may still be valid.
+    Down,
+    /// It has had too few probes to tell.
+    Unknown,
+    Pending,
+    /// It answers, but its path has a queue, or silent sessions may still answer.
+    Deferred,
+    Activate,
+    Dial,
+}
+
+pub(super) struct Search {
+    is_urgent: bool,
+    started_at: LocalTime,
+    round_count: u32,
+    next_round_at: LocalTime,
+    /// The first reply since the link fell silent, and the grace that sessions then got.
+    first_reply: Option<(LocalTime, Duration)>,
+    replied_at: LocalTime,
+}
+
+impl Search {
+    fn new(now: LocalTime, is_urgent: bool) -> Self {
+        let (started_at, next_round_at, replied_at) = (now, now, now);
+        Self { is_urgent, started_at, round_count: 0, next_round_at, first_reply: None, replied_at }
+    }
 }
 
 impl Connections {
-    fn get_availability(&self, now: LocalTime, node: NodeId) -> Availability {
-        if let Some(session) = self.find_session(node) {
-            return match (
-                session.path.is_silent(now) || session.is_draining,
-                session.path.is_live(now),
-            ) {
-                (true, _) => Availability::Unavailable,
-                (false, true) => Availability::Live,
-                (false, false) => Availability::Pending,
-            };
-        }
-        if self.search.is_dead(now, node) || self.handshakes.is_relay_dead(node) {
-            return Availability::Unavailable;
-        }
-        let is_urgent = self.primary.is_some() && !self.has_live_session(now);
-        let delay = if is_urgent { URGENT_ATTEMPT_DELAY } else { ATTEMPT_DELAY };
-        match self.handshakes.get_start_time(node) {
-            Some(started_at) if now - started_at < delay => Availability::Pending,
-            None if !self.handshakes.is_retry_delayed(node) => Availability::Untried,
-            _ => Availability::Unavailable,
-        }
-    }
-
-    /// Returns whether the primary works, so that a further session is not urgent.
-    pub(super) fn is_served(&self, now: LocalTime) -> bool {
-        self.get_primary()
-            .is_some_and(|primary| primary.site == self.sites.site && primary.is_usable(now))
+    pub(super) fn is_searching(&self) -> bool {
+        self.search.as_ref().is_some_and(|search| search.is_urgent)
     }
 
     pub(super) fn has_live_session(&self, now: LocalTime) -> bool {
-        self.sessions.iter().any(|session| session.path.is_live(now))
+        self.iter_active().any(|session| session.path.is_live(now))
     }
 
-    pub(super) fn count_usable_sessions(&self, now: LocalTime, site: SiteId) -> usize {
-        let sessions = self.sessions.iter().filter(|session| session.site == site);
-        sessions.filter(|session| session.is_usable(now)).count()
+    /// Returns whether some session answers, or has not had the time to.
+    pub(super) fn has_service(&self, now: LocalTime) -> bool {
+        self.iter_active().any(|session| {
+            let round_trip = session.attach_round_trip.min(PING_INTERVAL / 2);
+            let timeout = SUSPICION_TIMEOUT + round_trip.max(session.path.get_latest_round_trip());
+            !(session.is_draining || session.is_reset || session.path.has_failed())
+                && session.path.get_unanswered_duration(now) < timeout
+        })
     }
 
     /// Returns whether the first relay in rendezvous order is about to become live.
     pub(super) fn is_first_choice_pending(&self, now: LocalTime) -> bool {
         let first_choice = self.sites.ranked_relays.first();
-        first_choice.is_some_and(|node| self.get_availability(now, *node) == Availability::Pending)
+        let is_overdue = self.iter_active().any(|session| now - session.attached_at > RACE_DELAY);
+        first_choice.filter(|_| !is_overdue).is_some_and(|&node| match self.find_session(node) {
+            Some(session) => session.is_working(now) && !session.path.is_live(now),
+            None => self.relays.get_relay(node).is_pending(now),
+        })
     }
 
-    /// Starts the connections that are missing, and returns when to call it again.
+    /// Activates or dials the relays that are missing, and returns when to call it again.
     pub(super) fn start_connections(&mut self, now: LocalTime, outputs: &mut Outputs) -> LocalTime {
-        self.send_due_attaches(now, outputs);
-        if let Some(first) = self.sessions.iter().find(|session| session.path.is_synchronized()) {
-            self.pacer.record_synchronized(now, first.attached_at);
+        self.close_expired_handshakes(now, outputs);
+        let is_urgent = !self.has_service(now);
+        if self.search.take_if(|search| search.is_urgent != is_urgent).is_some() && !is_urgent {
+            self.relays.forget_unanswered_probes();
         }
-        // A relay that refused a moment ago may have restarted, and is nearer than another site.
-        let is_live = self.has_live_session(now);
-        let has_lost_last_session =
-            std::mem::replace(&mut self.dialer.was_live, is_live) && !is_live;
-        self.handshakes.end_retry_delays(now, has_lost_last_session);
-        self.close_expired_handshake(now, outputs);
-        self.update_search(now);
-        if (self.handshakes.is_empty() || is_live && self.handshakes.allows_discovery(now))
-            && let Some(node) = self.sites.discovery_queue.pop()
-            && self.get_availability(now, node) == Availability::Untried
-        {
-            self.connect_relay(now, node, true, outputs);
-        }
-
-        let usable_count = self.count_usable_sessions(now, self.sites.site);
-        let is_complete = usable_count >= self.sites.ranked_relays.len().clamp(1, SESSION_COUNT)
-            && (self.is_link_congested(now) && !self.search.is_link_clear(now)
-                || !self.is_site_silent(now));
-        if !is_complete {
-            if !self.defers_standby_replacement(now) {
-                self.connect_draining_relay(now, outputs);
-                self.replace_missing_relays(now, outputs);
+        let candidates = if is_urgent {
+            if self.search.is_none() {
+                self.relays.forget_refusals();
+                self.relays.forget_unanswered_probes();
+                self.search = Some(Search::new(now, true));
             }
-            self.postpone_rebalance(now);
-        } else if self.is_rebalancing(now) {
-            let preferred = self.sites.ranked_relays.iter().take(SESSION_COUNT);
-            if preferred.len()
-                > self.connect_site(now, self.find_candidates(now, preferred), outputs)
-            {
-                self.postpone_rebalance(now);
+            self.list_replacements(now)
+        } else {
+            self.start_discovery(now, outputs);
+            let candidates = self.list_missing_sessions(now, outputs);
+            if candidates.is_empty() {
+                (self.search, self.turn_at) = (None, None);
+            } else if self.search.is_none() {
+                self.start_turn(now, &candidates);
             }
-        }
-        if is_complete {
-            self.pacer.reset_backoff();
-            self.line_sensor.measure_baseline(now, |index| {
-                let relays = Vec::from_iter(self.sites.iter_other_sites().flatten());
-                let relay = relays.get(index.checked_rem(relays.len())?)?;
-                Some(self.sites.topology.nodes.get(relay)?.address)
-            });
-        }
-        self.update_dial_probes(now, outputs);
-        let is_settled = is_complete && self.handshakes.is_empty();
-        let poll_time = now + if is_settled { PING_INTERVAL } else { POLL_INTERVAL };
-        self.handshakes
-            .iter_deadlines()
-            .chain(self.line_sensor.poll_timeout(now))
-            .chain(self.search.poll_timeout(now))
-            .fold(poll_time, Ord::min)
+            candidates
+        };
+        self.continue_search(now, &candidates, outputs);
+        let stall_times =
+            self.relays.iter_attempts().filter_map(|(_, relay, _)| relay.get_stall_time());
+        let round_at = self.search.as_ref().map(|search| search.next_round_at);
+        let suspicion_times =
+            self.iter_active().filter_map(|session| session.path.unanswered_since);
+        let race_at = self.search.as_ref().map(|search| search.started_at + RACE_DELAY);
+        let times = stall_times.chain(round_at).chain(race_at).chain(self.turn_at);
+        let times = times.chain(suspicion_times.map(|_| now + ROUND_INTERVAL));
+        times.filter(|time| *time > now).fold(now + PING_INTERVAL, Ord::min)
     }
 
-    /// Probes the relays while no session answers, unless the cell needs the airtime.
-    fn update_search(&mut self, now: LocalTime) {
-        let is_answering = |session: &RelaySession| {
-            !session.is_draining && session.path.get_unanswered_duration(now) < SUSPICION_TIMEOUT
-        };
+    /// Returns the relays that could serve a headset with no service, in order of preference.
+    fn list_replacements(&self, now: LocalTime) -> Candidates {
+        let local_relays = &self.sites.ranked_relays;
         let is_starting = self.primary.is_none();
-        if self.sessions.iter().any(is_answering) {
-            self.search.end_search();
-        } else if self.search.schedule_round(now, INITIAL_SEARCH_DELAY * is_starting.into())
-            && (self.is_handshake_due(now) && !self.link.is_collapsed()
-                || self.cell_sensor.is_clear(now)
-                || now - self.link.datagram_at >= SITE_SILENCE / 2
-                    && !self.search.has_found_congestion(now))
-            && !(is_starting && self.handshakes.has_connection())
-        {
-            let mut relays = self.sites.rank_all_relays();
-            // Pings already test a relay with a session.
-            relays
-                .retain(|relay| self.find_session(relay.id).is_none_or(|session| session.is_reset));
-            let links =
-                if self.backup.is_some() { &LinkIndex::ALL } else { LinkIndex::First.as_slice() };
-            self.search.start_round(now, &relays, links, self.link.is_congested());
-        }
-        self.handshakes.mark_dead_relays(|node| self.search.is_dead(now, node));
-        // A path may pass probes, and drop the larger datagrams of a handshake.
-        for node in Vec::from_iter(self.handshakes.iter_stalled_relays(now)) {
-            if self.search.has_replied(now, node) && self.search.is_link_clear(now) {
-                self.search.record_refusal(now, node);
-                self.handshakes.mark_dead_relays(|other| other == node);
+        // At a cold start all relays refuse at first, and the spares and other sites are no better.
+        let nodes = self.sites.all_relays.iter().copied().filter(|node| {
+            match local_relays.iter().position(|local| local == node) {
+                Some(rank) => rank < MIN_ACTIVE_RELAY_COUNT || now >= self.spares_allowed_at,
+                None if is_starting => self.enrolment_deadline.is_none_or(|time| now >= time),
+                None => now >= self.fallback_allowed_at,
             }
-        }
-        // On a full line, a silence is more likely loss than a failed relay.
-        let is_line_full = self.link.controller.line == LineUse::Full;
-        self.pacer.refund_fallback(|node| {
-            let has_failed = |session: &RelaySession| {
-                session.node == node
-                    && session.path.is_synchronized()
-                    && session.path.is_silent(now)
-            };
-            self.search.is_dead(now, node)
-                || self.handshakes.is_relay_dead(node)
-                || !is_line_full && self.sessions.iter().any(has_failed)
         });
-    }
-
-    /// Returns the preferred relay among those that the search has found.
-    fn find_available_relay(&self, now: LocalTime) -> Option<&Node> {
-        self.search.poll_timeout(now)?;
-        self.sites
-            .rank_all_relays()
-            .into_iter()
-            .find(|relay| self.search.is_available(now, relay.id))
-    }
-
-    /// Tries a relay whose drain may have ended while the headset had no session. While nothing else
-    /// answers, it is tried again after a refusal, because it serves once it has no replacement.
-    fn connect_draining_relay(&mut self, now: LocalTime, outputs: &mut Outputs) {
-        let relay = self.find_available_relay(now).or_else(|| {
-            self.search.poll_timeout(now).filter(|_| !self.has_live_session(now))?;
-            let mut relays = self.sites.rank_all_relays().into_iter();
-            relays.find(|relay| relay.draining && self.search.has_replied(now, relay.id))
+        let is_answering_drain = |node: &NodeId| {
+            self.find_session(*node).is_some_and(|session| {
+                session.is_draining && !session.is_dormant && !session.path.is_silent(now)
+            })
+        };
+        let nodes = nodes.filter(|node| !is_answering_drain(node));
+        let mut candidates = Candidates::from_iter(nodes.map(|node| (node, SessionMode::Active)));
+        candidates.sort_by_key(|(node, _)| {
+            let session = self.find_session(*node);
+            let relay = &self.sites.topology.nodes[node];
+            (
+                relay.draining,
+                relay.site != self.sites.site,
+                !session.is_some_and(RelaySession::can_activate),
+            )
         });
-        if let Some(relay) = relay.filter(|relay| relay.draining) {
-            self.connect_relay(now, relay.id, false, outputs);
-        }
-    }
-
-    /// Returns whether a relay has failed, another one serves the headset, and it is too early to
-    /// load a third, which has just taken over other headsets.
-    fn defers_standby_replacement(&self, now: LocalTime) -> bool {
-        let is_serving = |session: &RelaySession| {
-            session.can_serve_site(now, self.sites.site) && !session.is_isolated
-        };
-        let has_just_failed = |session: &RelaySession| {
-            session.path.is_silent(now)
-                && session.path.get_unanswered_duration(now) < session.standby_delay
-        };
-        self.sites.ranked_relays.len() > SESSION_COUNT
-            && self.sessions.iter().any(is_serving)
-            && self.sessions.iter().any(has_just_failed)
-    }
-
-    /// The pings that failed relays leave unanswered raise the congestion level too. A timely reply
-    /// from another relay shows that they were its only cause.
-    fn is_link_congested(&self, now: LocalTime) -> bool {
-        self.link.is_congested()
-            && (self.link.was_congested
-                || !self.search.has_timely_reply()
-                || self.search.has_found_congestion(now))
-    }
-
-    fn get_service(&self, now: LocalTime) -> Service {
-        let paths = self.sessions.iter().map(|session| &session.path);
-        let silent_paths = paths.filter(|path| path.is_silent(now));
-        Service {
-            is_served: self.is_served(now),
-            has_live_session: self.has_live_session(now) && !self.is_site_silent(now),
-            is_supervised: self.link.is_supervised,
-            is_line_full: self.link.controller.line == LineUse::Full,
-            is_standby_deferred: self.has_been_balanced
-                && self.get_primary().is_some_and(|primary| primary.defers_standby),
-            is_collapsed: self.link.is_collapsed(),
-            is_cell_clear: self.cell_sensor.is_clear(now) || self.search.is_link_clear(now),
-            link_silence: now - self.link.datagram_at,
-            is_contended: self.get_plan().level > CongestionLevel::Clear,
-            is_congested: self.is_link_congested(now),
-            silence: silent_paths.map(|path| path.get_unanswered_duration(now)).max(),
-            last_pong_at: self.last_pong_at,
-        }
-    }
-
-    fn replace_missing_relays(&mut self, now: LocalTime, outputs: &mut Outputs) {
-        if self.sessions.iter().all(|session| session.path.is_silent(now))
-            && self.pacer.needs_single_attempts(now, self.get_service(now))
-        {
-            if let Some(relay) = self.find_available_relay(now) {
-                self.connect_relay(now, relay.id, false, outputs);
-            } else if self.line_sensor.is_searching() || self.needs_initial_fallback() {
-                self.connect_other_site(now, outputs);
-            }
-            return self.connect_next_relay(now, outputs);
-        }
-        let max_count =
-            if self.handshakes.allows_spares(now) { usize::MAX } else { MIN_ACTIVE_RELAY_COUNT };
-        let relays = self.sites.ranked_relays.iter().take(max_count);
-        // Speech from another site is late, so a spare gets the time for one attachment first.
-        let prefers_spare = relays.len() > MIN_ACTIVE_RELAY_COUNT
-            && self.is_site_silent(now)
-            && now - self.link.datagram_at < SITE_SILENCE + URGENT_ATTEMPT_DELAY * 2;
-        let relays = relays.filter(|node| !prefers_spare || self.find_session(**node).is_none());
-        let available_count = self.connect_site(now, self.find_candidates(now, relays), outputs);
-        let has_lasting_session =
-            self.sessions.iter().any(|session| session.is_usable(now)) && !self.is_site_silent(now);
-        if self.get_local_site().is_none() && has_lasting_session {
-            let relays = self.sites.rank_serving_relays();
-            self.connect_site(now, self.find_candidates(now, relays.iter()), outputs);
-        } else if (available_count == 0
-            || (self.is_site_silent(now) && !prefers_spare)
-            || self.sessions.iter().any(|session| session.path.is_last_of_site))
-            && !has_lasting_session
-            && !self.handshakes.awaits_enrolment(now)
-        {
-            self.connect_other_site(now, outputs);
-        }
-        for index in 0..self.sessions.len() {
-            let RelaySession { path, is_reset, .. } = &self.sessions[index];
-            let delay = if *is_reset { SUSPICION_TIMEOUT } else { RECONNECT_DELAY };
-            if path.get_unanswered_duration(now).min(now - path.datagram_at) > delay {
-                self.connect_relay(now, self.sessions[index].node, false, outputs);
-            }
-        }
-    }
-
-    /// An idle headset's first ping after a failure is late, so it does not wait for the whole timeout.
-    pub(super) fn is_site_silent(&self, now: LocalTime) -> bool {
-        let is_unanswered =
-            |session: &RelaySession| session.path.get_unanswered_duration(now) >= SITE_SILENCE / 3;
-        self.get_primary().is_some()
-            && now - self.link.datagram_at
-                >= SITE_SILENCE
-                    / (1 + u32::from(self.link.is_supervised || self.search.has_timely_reply()))
-            && self.sessions.iter().all(is_unanswered)
-    }
-
-    fn connect_other_site(&mut self, now: LocalTime, outputs: &mut Outputs) {
-        for relays in self.sites.iter_other_sites().collect::<Vec<_>>() {
-            let is_running = |node: &&NodeId| match self.find_session(**node) {
-                Some(session) => !session.path.is_silent(now),
-                None => !self.search.is_dead(now, **node) && !self.handshakes.is_relay_dead(**node),
-            };
-            let candidates =
-                self.find_candidates(now, relays.iter().filter(is_running).take(SESSION_COUNT));
-            // A crew falls back together, so a queue on the line is no reason to try the next site.
-            let has_untried_relay = !candidates.untried_relays.is_empty();
-            if self.connect_site(now, candidates, outputs) > 0 || has_untried_relay {
-                break;
-            }
-        }
-    }
-
-    /// Tries the site's relays one at a time, and at times one of another site. If a whole cell dialled
-    /// all of them at once, the handshakes alone would keep it collapsed.
-    fn connect_next_relay(&mut self, now: LocalTime, outputs: &mut Outputs) {
-        let turn = self.dialer.turn_count;
-        let select_relay =
-            |relays: &[NodeId], index: usize| relays.get(index % relays.len().max(1)).copied();
-        // An attempt across a failed line must not delay the local ones.
-        if self.handshakes.count_attempts(self.sites.site) > 0 || self.handshakes.has_connection() {
-            return;
-        }
-        if !self.is_handshake_due(now) {
-            if now - self.link.datagram_at < MIN_PROBE_SILENCE {
-                return;
-            }
-            return self.cell_sensor.schedule_probe(now, &mut self.rng, |index| {
-                let relay = select_relay(&self.sites.ranked_relays, index)?;
-                Some(self.sites.topology.nodes.get(&relay)?.address)
-            });
-        }
-        let local = select_relay(&self.sites.ranked_relays, turn);
-        let remote = select_relay(
-            &self.sites.iter_other_sites().flatten().collect::<Vec<_>>(),
-            turn / REMOTE_TURN_PERIOD,
-        )
-        .filter(|_| turn.is_multiple_of(REMOTE_TURN_PERIOD));
-        for node in local.into_iter().chain(remote) {
-            self.connect_relay(now, node, false, outputs);
-        }
-        self.dialer.turn_count += 1;
-    }
-
-    fn needs_initial_fallback(&self) -> bool {
-        self.sessions.is_empty()
-            && !self.handshakes.has_connection()
-            && self.pacer.has_initial_fallback()
-    }
-
-    fn is_handshake_due(&self, now: LocalTime) -> bool {
-        self.pacer.is_handshake_due(now, self.get_service(now))
-    }
-
-    fn find_candidates<'a>(
-        &self,
-        now: LocalTime,
-        relays: impl Iterator<Item = &'a NodeId>,
-    ) -> Candidates {
-        let mut candidates = Candidates { available_count: 0, untried_relays: Vec::new() };
-        for &node in relays {
-            match self.get_availability(now, node) {
-                Availability::Live | Availability::Pending => candidates.available_count += 1,
-                Availability::Untried => candidates.untried_relays.push(node),
-                Availability::Unavailable => {}
-            }
-        }
         candidates
     }
 
-    /// Dials `candidates` in order until two are live or pending, and returns how many are.
-    fn connect_site(
+    /// Activates the dormant sessions that a role needs, and closes those that are in excess. Returns
+    /// the relays that lack a session, in order of need.
+    fn list_missing_sessions(&mut self, now: LocalTime, outputs: &mut Outputs) -> Candidates {
+        let mut candidates = Candidates::new();
+        let is_line_full = self.link.controller.line == LineUse::Full;
+        let local_relays = SmallVec::<[_; 8]>::from_slice(&self.sites.ranked_relays);
+        let working_count = self.fill_roles(now, &local_relays, &mut candidates, outputs);
+        if working_count < ACTIVE_SESSION_COUNT.min(local_relays.len()) {
+            self.postpone_rebalance(now);
+        } else if self.is_rebalancing(now) {
+            let preferred = &local_relays[..ACTIVE_SESSION_COUNT.min(local_relays.len())];
+            self.fill_roles(now, preferred, &mut candidates, outputs);
+        }
+        // A standby doubles a talker's load on the line.
+        let is_line_tested = self
+            .get_primary()
+            .is_some_and(|primary| now - primary.attached_at > LINE_TEST_DURATION);
+        if working_count == 0
+            && self.get_local_site().is_none()
+            && is_line_tested
+            && (self.link.is_supervised || !is_line_full)
+        {
+            self.fill_roles(now, &self.sites.rank_serving_relays(), &mut candidates, outputs);
+        }
+        let remote_relays = self.sites.iter_fallback_relays();
+        let mut kept_relays = SmallVec::<[NodeId; 8]>::new();
+        let mut add_dormant = |relays: &mut dyn Iterator<Item = NodeId>, mut free_count: usize| {
+            while free_count > 0
+                && let Some(node) = relays.next()
+            {
+                let (relay, session) = (self.relays.get_relay(node), self.find_session(node));
+                kept_relays.push(node);
+                let is_lost = session.is_none_or(|session| session.is_lost(now));
+                let is_declined = now < relay.dormant_retry_at;
+                if is_lost && !is_declined && candidates.iter().all(|(other, _)| *other != node) {
+                    candidates.push((node, SessionMode::Dormant));
+                }
+                let is_unavailable = session.is_some_and(|session| session.is_draining);
+                free_count -= usize::from(!(is_unavailable || is_lost && relay.is_down()));
+            }
+        };
+        add_dormant(&mut local_relays.iter().copied(), LOCAL_SESSION_COUNT);
+        let remote_count = if working_count == 0 { MIN_ACTIVE_RELAY_COUNT } else { 1 };
+        add_dormant(&mut { remote_relays }, remote_count);
+        if is_line_full || self.get_primary().is_none_or(|primary| !primary.accepts_dormant) {
+            candidates.retain(|(_, mode)| *mode != SessionMode::Dormant);
+        }
+        // A drained relay of the site is the last resort.
+        let site = self.sites.site;
+        self.close_sessions(outputs, |session| {
+            session.is_dormant
+                && !kept_relays.contains(&session.node)
+                && !(session.is_draining && session.site == site)
+        });
+        self.is_settled = self.is_ready()
+            && candidates.iter().all(|(node, _)| self.relays.get_relay(*node).is_down());
+        candidates
+    }
+
+    /// Activates dormant sessions until two of `relays` work, or else adds to `candidates`. Returns
+    /// how many work.
+    fn fill_roles(
         &mut self,
         now: LocalTime,
-        candidates: Candidates,
+        relays: &[NodeId],
+        candidates: &mut Candidates,
         outputs: &mut Outputs,
     ) -> usize {
-        let Candidates { mut available_count, untried_relays } = candidates;
-        let required_count = if self.pacer.allows_second_session(now) { SESSION_COUNT } else { 1 };
-        for node in untried_relays {
-            if available_count < required_count {
-                let is_started = self.connect_relay(now, node, false, outputs);
-                available_count += usize::from(is_started);
-                // The `LineSensor` probes one relay of another site at a time.
-                if !is_started && !self.sites.ranked_relays.contains(&node) {
+        let is_working =
+            |node: &&NodeId| self.find_session(**node).is_some_and(|s| s.is_working(now));
+        let mut working_count = relays.iter().filter(is_working).count();
+        if working_count >= ACTIVE_SESSION_COUNT {
+            return working_count;
+        }
+        let (mut relays, mut missing) = (relays.to_vec(), Candidates::new());
+        relays.sort_by_key(|node| self.sites.share_room(self.primary, *node));
+        for node in relays {
+            match self.find_session(node) {
+                _ if working_count >= ACTIVE_SESSION_COUNT => return working_count,
+                Some(session) if session.is_draining && !session.is_lost(now) => {}
+                Some(session) if session.is_dormant && !session.is_lost(now) => {
+                    self.activate_session(now, node, SessionMode::Active, outputs);
+                    working_count += 1;
+                }
+                Some(session) if !session.is_lost(now) => {}
+                _ if self.sites.get_rank(node) >= MIN_ACTIVE_RELAY_COUNT
+                    && now < self.spares_allowed_at => {}
+                _ => missing.push((node, SessionMode::Active)),
+            }
+        }
+        if working_count < ACTIVE_SESSION_COUNT {
+            candidates.extend(missing);
+        }
+        working_count
+    }
+
+    /// Returns the time over which the site's headsets spread one handshake each.
+    fn compute_turn_period(&self) -> Duration {
+        let [min_count, max_count] = CELL_HEADSET_COUNTS;
+        let session_count = self.get_primary().map_or(0, |primary| primary.session_count);
+        let cell_count = if session_count == 0 { max_count } else { session_count };
+        let site_count = session_count.saturating_mul(self.sites.active_relay_count) / 2;
+        // All of them choose the same spare, or else one of at least two relays.
+        let has_spare = self.sites.ranked_relays.len() as u32 > self.sites.active_relay_count;
+        let site_count = site_count / (2 - u32::from(has_spare));
+        (CELL_HANDSHAKE_INTERVAL * cell_count.clamp(min_count, max_count))
+            .max(RELAY_HANDSHAKE_INTERVAL * site_count.min(30_000))
+    }
+
+    /// Starts a search if the headset's turn has come.
+    fn start_turn(&mut self, now: LocalTime, candidates: &Candidates) {
+        let Some(primary) = self.get_primary() else { return };
+        // Speech from another site is late.
+        let is_fallback = primary.site != self.sites.site;
+        if !(is_fallback || primary.path.is_synchronized()) {
+            return;
+        }
+        let period = self.compute_turn_period() / (1 + 2 * u32::from(is_fallback));
+        let period = period.as_micros() as u64;
+        let phase = self.ping_phase_micros * period / (2 * PING_INTERVAL.as_micros() as u64);
+        let next_turn = now + Duration::from_micros(period - (now.as_micros() + phase) % period);
+        // A starting headset needs its standby at once.
+        let is_starting = !self.has_been_balanced
+            && candidates.iter().any(|&(node, mode)| {
+                let relay = self.relays.get_relay(node);
+                mode == SessionMode::Active
+                    && relay.probed_at < primary.attached_at
+                    && relay.attempt.is_none()
+            });
+        let turn_at = self.turn_at.map_or(next_turn, |time| time.min(next_turn));
+        if (turn_at <= now || is_starting) && now >= self.rests_until {
+            let is_busy = self.relays.iter_attempts().any(|(_, relay, _)| relay.is_pending(now));
+            if !is_busy && (is_starting || !self.link.is_congested()) {
+                self.search = Some(Search::new(now, false));
+            }
+        }
+        self.turn_at = Some(if turn_at <= now { next_turn } else { turn_at });
+    }
+
+    fn classify_candidate(&self, now: LocalTime, search: &Search, node: NodeId) -> Verdict {
+        let (relay, session) = (self.relays.get_relay(node), self.find_session(node));
+        let can_activate = search.is_urgent && session.is_some_and(RelaySession::can_activate);
+        let is_reset = session.is_some_and(|session| session.is_reset && !session.is_dormant);
+        let has_replied = relay.answered_probe_at >= search.started_at && !relay.is_down();
+        if relay.is_pending(now) {
+            return Verdict::Pending;
+        } else if !can_activate && (relay.attempt.is_some() || now < relay.retry_at) {
+            return Verdict::Unavailable;
+        } else if !(has_replied || is_reset && search.round_count == 0) {
+            // Pings have already shown that a relay with an active session is silent.
+            let is_down = session.is_some_and(|session| !session.is_dormant)
+                || relay.is_down() && (search.is_urgent || now - relay.probed_at >= ROUND_INTERVAL);
+            return if is_down { Verdict::Down } else { Verdict::Unknown };
+        }
+        let has_ignored_pings = |session: &RelaySession| {
+            let since = relay.replying_since.filter(|since| *since > session.path.datagram_at);
+            now - session.path.datagram_at > RECONNECT_DELAY
+                && since.is_some_and(|since| now - since >= SESSION_GRACES[1])
+        };
+        if !can_activate && session.is_some_and(|old| !old.is_reset && !has_ignored_pings(old)) {
+            return Verdict::Down;
+        }
+        let is_path_clear = if can_activate {
+            !relay.has_queue()
+                || self.link.is_supervised
+                || self.sites.ranked_relays.contains(&node)
+        } else {
+            !relay.has_queue()
+                && !self.relays.is_in_backoff(now)
+                && self.relays.iter_attempts().count() < MAX_ATTEMPT_COUNT
+        };
+        match is_path_clear && (is_reset || !search.is_urgent || !self.awaits_sessions(search)) {
+            false => Verdict::Deferred,
+            true if can_activate => Verdict::Activate,
+            true => Verdict::Dial,
+        }
+    }
+
+    /// Takes the first candidate that answers, once those before it are down, and sends due probes.
+    fn continue_search(&mut self, now: LocalTime, candidates: &Candidates, outputs: &mut Outputs) {
+        let Some(search) = &self.search else { return };
+        let (is_urgent, round_count) = (search.is_urgent, search.round_count);
+        // A starting headset needs its second relay anyway, so a lost datagram need not delay it.
+        let racer = self.sites.ranked_relays.get(1).filter(|_| is_urgent && self.primary.is_none());
+        let may_race = now - search.started_at >= RACE_DELAY;
+        let (mut targets, mut is_undecided) = (SmallVec::new(), false);
+        for (index, &(node, mode)) in candidates.iter().enumerate() {
+            let verdict = self.classify_candidate(now, search, node);
+            let precedes_racer =
+                candidates.get(index + 1).is_some_and(|next| Some(&next.0) == racer);
+            let is_next = !is_undecided || Some(&node) == racer && may_race;
+            if !matches!(verdict, Verdict::Pending | Verdict::Unavailable) {
+                targets.push(node);
+            }
+            match verdict {
+                Verdict::Unavailable | Verdict::Down => continue,
+                Verdict::Activate if is_next => self.activate_session(now, node, mode, outputs),
+                Verdict::Dial if is_next => self.start_attempt(now, node, mode, outputs),
+                _ => {
+                    is_undecided |= is_urgent || verdict != Verdict::Deferred;
+                    // The first round expects the preferred relay to answer, unless a relay has failed.
+                    let probes_next = verdict == Verdict::Unknown
+                        && (round_count > 0 || is_urgent && self.primary.is_some());
+                    if probes_next || precedes_racer {
+                        continue;
+                    }
                     break;
                 }
             }
+            self.search.take_if(|_| !is_urgent);
+            return;
         }
-        available_count
+        if now < search.next_round_at {
+            return;
+        }
+        if is_urgent || round_count == 0 || is_undecided && round_count < FAST_ROUND_COUNT {
+            self.send_round(now, targets);
+        } else {
+            self.search = None;
+        }
     }
 
-    /// Returns whether an attempt started.
-    fn connect_relay(
+    /// Returns whether silent sessions may still answer, because the cause was the link.
+    fn awaits_sessions(&self, search: &Search) -> bool {
+        let may_answer = |session: &RelaySession| {
+            !(session.is_draining || session.is_reset || session.path.has_failed())
+        };
+        self.iter_active().any(may_answer)
+            && search.first_reply.is_none_or(|(time, grace)| search.replied_at - time < grace)
+    }
+
+    fn send_round(&mut self, now: LocalTime, mut targets: SmallVec<[NodeId; 8]>) {
+        let has_timely_reply = self.relays.has_timely_reply(now);
+        // Probes would prolong a collapse.
+        let max_count =
+            if self.link.was_congested && !has_timely_reply { 1 } else { MAX_ROUND_SIZE };
+        targets.sort_by_key(|node| self.relays.get_relay(*node).probed_at);
+        targets.truncate(max_count);
+        let links =
+            if self.backup.is_some() { &LinkIndex::ALL } else { LinkIndex::First.as_slice() };
+        for node in &targets {
+            self.relays.queue_probe(now, &self.sites.topology.nodes[node], links);
+        }
+        let Some(search) = &mut self.search else { return };
+        let is_in_grace = search.first_reply.is_some_and(|(time, grace)| now - time <= grace);
+        search.round_count += 1;
+        let [min_interval, max_interval] = SLOW_ROUND_INTERVALS;
+        search.next_round_at = now
+            + if search.round_count < FAST_ROUND_COUNT || is_in_grace && has_timely_reply {
+                ROUND_INTERVAL
+            } else {
+                (SLOW_ROUND_INTERVAL_PER_RELAY * targets.len() as u32)
+                    .clamp(min_interval, max_interval)
+            };
+    }
+
+    pub fn handle_line_probe(
         &mut self,
         now: LocalTime,
-        node: NodeId,
-        is_discovery: bool,
-        outputs: &mut Outputs,
-    ) -> bool {
-        let Some(relay) = self.sites.topology.nodes.get(&node) else { return false };
-        let is_alternative = |session: &RelaySession| session.can_serve_site(now, relay.site);
-        if self.handshakes.is_draining(now, node) && self.sessions.iter().any(is_alternative) {
-            return false;
+        source: std::net::SocketAddr,
+        reply: LineProbe,
+    ) {
+        let Some(node) = self.sites.find_relay(source).map(|relay| relay.id) else { return };
+        if !self.relays.record_reply(now, node, reply.token) {
+            return;
         }
-        let (service, is_fallback) =
-            (self.get_service(now), !is_discovery && relay.site != self.sites.site);
-        // Behind an isolated primary, a discovery carries an alert.
-        let is_urgent = is_discovery && self.is_primary_isolated();
-        if !(is_urgent
-            || self.is_handshake_due(now)
-            || is_fallback && self.needs_initial_fallback())
-        {
-            return false;
-        }
-        if !self.handshakes.allows_attempt(node, relay.site)
-            || is_fallback && !self.pacer.is_fallback_due(now, service)
-        {
-            return false;
-        }
-        if is_fallback {
-            // A further handshake would only delay a session that is about to become live.
-            let is_new = |session: &RelaySession| now - session.attached_at < FIRST_ANSWER_TIMEOUT;
-            if self.sessions.iter().any(|session| session.site == relay.site && is_new(session)) {
-                return false;
+        self.next_timeout = now;
+        let mut has_link_returned = false;
+        if let Some(search) = self.search.as_mut().filter(|search| search.is_urgent) {
+            let previous_at = std::mem::replace(&mut search.replied_at, now);
+            let is_after_outage = now - previous_at > SLOW_ROUND_INTERVALS[1] + ROUND_INTERVAL * 2
+                || search.first_reply.is_none() && search.round_count > MAX_UNANSWERED_COUNT;
+            if is_after_outage || search.first_reply.is_none() {
+                search.first_reply = Some((now, SESSION_GRACES[usize::from(is_after_outage)]));
+                has_link_returned = true;
             }
-            // After a drain or another relay's failure, silence is unlikely to be a Wi-Fi outage.
-            let is_site_failing = (self.sessions.iter())
-                .any(|session| session.is_draining || session.path.is_last_of_site);
-            // Safety-critical crews get the line first. The sensor measures only the first link.
-            if (!service.is_supervised || service.has_live_session)
-                && self.get_active_link() == LinkIndex::First
-                && !self.line_sensor.check_line(
-                    now,
-                    relay,
-                    service.link_silence + SITE_SILENCE * is_site_failing.into(),
-                    &mut self.rng,
-                )
-            {
-                return false;
+            if is_after_outage {
+                (search.round_count, search.next_round_at) = (1, now + ROUND_INTERVAL);
+                self.relays.forget_unanswered_probes();
             }
-            self.pacer.record_fallback(now, node);
         }
-        let is_link_silent = self.is_site_silent(now);
-        // A safety-critical crew has no time for a further round trip.
-        let is_first_fallback = service.is_supervised && service.link_silence < SITE_SILENCE * 2;
-        let is_in_doubt = match self.find_session(node) {
-            Some(session) => !session.is_reset,
-            None => is_link_silent && !is_first_fallback || self.handshakes.has_timed_out(node),
-        };
-        // Once all sessions have expired, attempts go one at a time, and each is needed.
-        let has_recent_contact = now - self.link.datagram_at < SESSION_TIMEOUT;
-        let probe = (is_in_doubt && has_recent_contact && !self.search.has_replied(now, node))
-            .then(|| DialProbe::new(now, relay, is_link_silent));
-        self.handshakes.start_attempt(now, relay, is_discovery, probe, outputs);
-        true
+        for session in &mut self.sessions {
+            let since = &mut self.relays.edit_relay(session.node).replying_since;
+            since.take_if(|since| *since < session.path.datagram_at);
+            let is_silent = session.node == node && session.path.is_silent(now);
+            if is_silent {
+                since.get_or_insert(now);
+            }
+            if is_silent || has_link_returned && !session.is_dormant {
+                session.path.verify(now, Duration::ZERO);
+            }
+        }
+    }
+
+    /// Measures another site, or exchanges alerts with it.
+    fn start_discovery(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        let is_pending =
+            |(_, relay, attempt): (_, &super::relay_table::Relay, &super::relay_table::Attempt)| {
+                relay.is_pending(now) && attempt.mode != SessionMode::Dormant
+            };
+        if self.sites.discovery_queue.is_empty()
+            || self.relays.iter_attempts().any(is_pending)
+            || self.relays.iter_attempts().count() >= MAX_ATTEMPT_COUNT - 1
+            || !self.is_primary_isolated() && self.relays.is_in_backoff(now)
+        {
+            return;
+        }
+        let Some(node) = self.sites.discovery_queue.pop() else { return };
+        match (self.find_session(node), &self.relays.get_relay(node).attempt) {
+            (Some(session), _) if session.can_activate() => {
+                self.activate_session(now, node, SessionMode::Discovery, outputs)
+            }
+            (_, Some(attempt)) if attempt.mode == SessionMode::Dormant => {
+                self.sites.discovery_queue.insert(0, node)
+            }
+            (Some(session), _) if !session.is_dormant => {}
+            (_, None) => self.start_attempt(now, node, SessionMode::Discovery, outputs),
+            (_, Some(_)) => {}
+        }
     }
 }

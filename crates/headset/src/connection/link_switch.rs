@@ -70,24 +70,23 @@ impl Connections {
     ) -> &'static [LinkIndex] {
         let (active, silence) =
             (self.get_active_link(), now - self.last_pong_at.unwrap_or(started_at));
-        if self.backup.is_none()
-            || silence < DUAL_HANDSHAKE_DELAY
-            || self.sessions.iter().any(|session| session.path.is_live(now))
-        {
+        if self.backup.is_none() || silence < DUAL_HANDSHAKE_DELAY || self.has_live_session(now) {
             let backup = self
                 .backup
                 .as_ref()
                 .filter(|backup| now < backup.carries_transport_until && !backup.is_lost);
             backup.map_or(active, |backup| backup.index).as_slice()
-        } else if let Some(link) = self.search.find_only_working_link(now) {
+        } else if let Some(link) =
+            self.relays.find_only_working_link().filter(|_| self.is_searching())
+        {
             // A relay answers the copy that arrives first, even on a link that works only one way.
             link.as_slice()
         } else if self.get_lost_link().is_some()
-            && (!self.sessions.is_empty() || self.search.poll_timeout(now).is_some())
+            && (self.iter_active().next().is_some() || self.is_searching())
         {
             // Pings or probes show when the lost link returns.
             active.as_slice()
-        } else if self.sessions.is_empty() {
+        } else if self.iter_active().next().is_none() {
             let turn = silence.as_secs() / CONNECT_TIMEOUT.as_secs() % 3;
             [&LinkIndex::ALL, active.get_other().as_slice(), active.as_slice()][turn as usize]
         } else {
@@ -124,7 +123,10 @@ impl Connections {
     /// Pings each relay on both links, so that it learns their addresses and use.
     pub fn announce_links(&mut self, now: LocalTime) {
         self.announce_change(now);
-        for backup in self.backup.iter_mut().flat_map(|backup| &mut backup.paths) {
+        self.announce_roles_to_dormant(now);
+        let active_count = self.iter_active().count();
+        let paths = self.backup.iter_mut().flat_map(|backup| &mut backup.paths);
+        for backup in paths.take(active_count) {
             backup.path.announce_change(now);
         }
     }
@@ -170,17 +172,19 @@ impl Connections {
 
     /// Switches to the backup link if that is the better one.
     pub(super) fn select_active_link(&mut self, now: LocalTime, outputs: &mut Outputs) {
+        let active_count = self.iter_active().count();
         let Some(backup) = &mut self.backup else { return };
         backup.synchronize_paths(&mut self.sessions);
-        if backup.update_loss(now, &self.sessions) {
+        if backup.update_loss(now, &self.sessions[..active_count]) {
             outputs.emit_event(Event::LinkChanged { link: backup.index, is_lost: backup.is_lost });
         }
         if backup.is_lost && now < std::mem::take(&mut backup.carries_transport_until) {
             self.broadcast_message(HeadsetMessage::Probe(()), outputs);
-        } else if backup.should_switch(now, &self.sessions) {
+        } else if backup.should_switch(now, &self.sessions[..active_count]) {
             backup.swap_links(&mut self.link, &mut self.sessions);
             self.update_plan(now, true);
             self.announce_change(now);
+            self.announce_roles_to_dormant(now);
             // Any message migrates its connection.
             self.broadcast_message(HeadsetMessage::Probe(()), outputs);
         }
@@ -188,8 +192,9 @@ impl Connections {
 
     pub(super) fn send_backup_pings(&mut self, now: LocalTime) -> Option<LocalTime> {
         self.update_backup_copies(now);
+        let active_count = self.iter_active().count();
         let backup = self.backup.as_mut()?;
         backup.synchronize_paths(&mut self.sessions);
-        Some(backup.send_due_pings(now, &self.sessions))
+        Some(backup.send_due_pings(now, &self.sessions[..active_count]))
     }
 }

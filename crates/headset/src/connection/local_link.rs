@@ -179,16 +179,6 @@ impl LocalLink {
             || self.get_reply_delay() > SLOW_PROBE_INTERVAL
     }
 
-    /// Returns whether the cell had collapsed when it was last heard. Silence alone does not show
-    /// that until it lasts, because the site's relays may have failed.
-    pub(super) fn is_collapsed(&self) -> bool {
-        let plan = self.controller.get_plan();
-        let has_queue = self.estimator.get_latest_excess_delay() > FRAME_DURATION;
-        let min_level =
-            if has_queue { CongestionLevel::Congested } else { CongestionLevel::Saturated };
-        plan.is_fast && plan.level >= min_level
-    }
-
     /// Returns whether the link fell silent with no sign of congestion, which a collapse does not.
     fn is_in_outage(&self, now: LocalTime) -> bool {
         // A supervised link alarms after 1 s, so it must notice the end of a shorter outage sooner.

@@ -66,6 +66,8 @@ pub(crate) struct Path {
     min_ping_time: LocalTime,
     unanswered_count: u32,
     pong_count: u32,
+    /// Before it was dormant. Half as many replies then synchronize it again.
+    was_synchronized: bool,
     /// Until this time, probes follow each other quickly and whatever the budget.
     pub(super) verified_until: LocalTime,
     /// Of the two latest replies, the newest first.
@@ -105,6 +107,25 @@ impl Path {
         self.next_ping_at = self.next_ping_at.min(time.max(self.last_ping_at + PROBE_INTERVAL));
     }
 
+    /// Pings whatever the budget: once, and then quickly for `duration` while there is no reply.
+    pub(super) fn verify(&mut self, now: LocalTime, duration: Duration) {
+        self.advance_ping(now);
+        self.verified_until = self.next_ping_at + duration.max(Duration::from_millis(1));
+    }
+
+    /// Activates a dormant path. Unless `is_live`, it takes two replies to become live, as a new one does.
+    pub(super) fn restart(&mut self, now: LocalTime, is_live: bool) {
+        self.was_synchronized |= self.is_synchronized();
+        self.pong_count = if is_live { 2 } else { 0 };
+        (self.unanswered_since, self.unanswered_count, self.consecutive_miss_count) = (None, 0, 0);
+        (self.recent_miss_count, self.is_slow, self.is_last_of_site) = (0, false, false);
+        self.announce_change(now);
+    }
+
+    pub(super) fn record_failure(&mut self) {
+        self.consecutive_miss_count = MAX_MISS_COUNT;
+    }
+
     /// Records that the latest ping, if it is unanswered, has timed out.
     pub(super) fn record_timeout(&mut self, others: Comparison, is_link_lossy: bool) {
         // Fewer pings suffice to confirm the other relay's report.
@@ -123,8 +144,8 @@ impl Path {
         );
         self.last_ping_at = now;
         self.unanswered_count += 1;
-        let round_trip = self.round_trips[0].min(self.round_trips[1]);
-        self.next_ping_at = now + timeout.max(round_trip.min(SILENCE_TIMEOUT / 3));
+        self.next_ping_at =
+            now + timeout.max(self.get_recent_round_trip().min(SILENCE_TIMEOUT / 3));
     }
 
     /// Records a reply. The next regular ping is sent at `next_regular_ping`.
@@ -184,6 +205,11 @@ impl Path {
         self.round_trips[0]
     }
 
+    /// Returns the lesser of the two latest round trips.
+    pub(super) fn get_recent_round_trip(&self) -> Duration {
+        self.round_trips[0].min(self.round_trips[1])
+    }
+
     /// Returns the latest round trip, unless the path has stopped answering.
     pub(super) fn get_current_round_trip(&self, now: LocalTime) -> Option<Duration> {
         self.is_live(now).then(|| self.round_trips[0].max(self.get_unanswered_duration(now)))
@@ -198,7 +224,7 @@ impl Path {
     }
 
     pub(super) fn is_synchronized(&self) -> bool {
-        self.pong_count >= INITIAL_PONG_COUNT
+        self.pong_count >= INITIAL_PONG_COUNT >> u32::from(self.was_synchronized)
     }
 
     /// After two replies, the relay has received a clock echo and accepts frames.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{Delivery, FRAME_DURATION, LinkIndex, Opened, Ping, Pong, Record};
+use quayvox_protocol::datagram::{
+    Delivery, FRAME_DURATION, LinkIndex, Opened, Ping, Pong, Record, SessionMode,
+};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::Revision;
 use rand::RngExt;
@@ -27,12 +29,21 @@ impl Connections {
         let primary = self.get_primary().unwrap_or(session).node;
         let standby = self.get_standby().map(|standby| standby.node);
         let policy = self.link.build_policy(primary == session.node);
+        let has_role = [self.primary, standby].contains(&Some(session.node));
+        let mode = match (session.is_dormant, session.is_discovery && !has_role) {
+            (true, _) => SessionMode::Dormant,
+            (false, true) => SessionMode::Discovery,
+            (false, false) => SessionMode::Active,
+        };
         self.sessions[session_index].expects_slow_pings = policy.has_slow_pings;
-        Ping { primary, standby, applied, policy }
+        Ping { primary, standby, applied, policy, mode }
     }
 
     pub fn record_datagram(&mut self, now: LocalTime, session_index: usize, opened: &Opened<'_>) {
         let session = &mut self.sessions[session_index];
+        if session.is_dormant {
+            return self.record_dormant_datagram(now, session_index, opened);
+        }
         (session.path.datagram_at, session.is_reset) = (now, false);
         session.link.clock.crosses_line = session.site != self.sites.site;
         if session.path.is_synchronized()
@@ -65,8 +76,6 @@ impl Connections {
             && warning != Default::default()
         {
             session.warned_at = now;
-            // Until the next pong shows whether the site has a further relay.
-            session.defers_standby |= warning.has_lost_partner;
             let time = self.draw_announcement_time(now);
             self.ping_other_relays(time, session_index);
         }
@@ -78,7 +87,7 @@ impl Connections {
     /// Ends the probes' backoff if the link was silent.
     fn record_link_activity(&mut self, now: LocalTime) {
         let previous_at = std::mem::replace(&mut self.link.datagram_at, now);
-        for RelaySession { path, .. } in &mut self.sessions {
+        for RelaySession { path, .. } in self.sessions.iter_mut().take_while(|s| !s.is_dormant) {
             if path.get_unanswered_duration(now).min(now - previous_at) > PING_INTERVAL / 4
                 && !path.has_failed()
                 && self.link.estimator.get_latest_excess_delay() < FRAME_DURATION
@@ -117,7 +126,7 @@ impl Connections {
         is_newest: bool,
     ) -> Option<u32> {
         // Otherwise a relay would report the headset as unreachable between two pings.
-        let is_announced = (self.sessions.iter())
+        let is_announced = (self.iter_active())
             .all(|session| session.expects_slow_pings || session.path.has_failed());
         self.ping_interval =
             if is_announced { self.link.get_ping_interval() } else { PING_INTERVAL };
@@ -128,7 +137,7 @@ impl Connections {
         link.record_observation(now, Observation::PingAnswered);
         let mut routed_frame_count = None;
         if is_newest {
-            (session.is_isolated, session.defers_standby) = (pong.is_isolated, pong.defers_standby);
+            (session.is_isolated, session.session_count) = (pong.is_isolated, pong.session_count);
             let previous_count =
                 std::mem::replace(&mut session.routed_frame_count, pong.routed_frame_count);
             routed_frame_count = (self.primary == Some(session.node))
@@ -163,7 +172,7 @@ impl Connections {
             self.ping_other_relays(time, session_index);
         }
         // The other path's next ping may date from a longer interval than the link timeout allows.
-        for index in 0..self.sessions.len() {
+        for index in 0..self.iter_active().count() {
             let time = self.compute_next_regular_ping(now, index);
             self.sessions[index].path.request_ping(time);
         }
@@ -187,7 +196,7 @@ impl Connections {
     fn compare_paths(&self, now: LocalTime, session_index: usize) -> Comparison {
         let (session, mut result) = (&self.sessions[session_index], Comparison::default());
         let has_role = [self.primary, self.standby].contains(&Some(session.node));
-        for other in self.sessions.iter().filter(|other| other.node != session.node) {
+        for other in self.iter_active().filter(|other| other.node != session.node) {
             result.pong_at = result.pong_at.max(other.path.pong_at);
             if other.warning.has_lost_partner && has_role {
                 result.is_failure_reported |= other.path.datagram_at > session.path.datagram_at;
@@ -210,7 +219,7 @@ impl Connections {
     }
 
     fn ping_other_relays(&mut self, time: LocalTime, session_index: usize) {
-        for index in (0..self.sessions.len()).filter(|index| *index != session_index) {
+        for index in (0..self.iter_active().count()).filter(|index| *index != session_index) {
             self.sessions[index].path.request_ping(time);
         }
         self.next_timeout = self.next_timeout.min(time);
@@ -276,8 +285,9 @@ impl Connections {
     pub(super) fn check_link_silence(&mut self, now: LocalTime) {
         let [needs_primary, needs_all] =
             self.get_silence_deadlines().map(|time| time.is_some_and(|time| time <= now));
-        for RelaySession { node, path, .. } in &mut self.sessions {
-            if needs_all || needs_primary && self.primary == Some(*node) {
+        let primary = self.primary;
+        for RelaySession { node, path, .. } in self.iter_active_mut() {
+            if needs_all || needs_primary && primary == Some(*node) {
                 path.request_ping(now);
             }
         }
@@ -291,7 +301,9 @@ impl Connections {
         let needs_reply = (self.get_plan().is_lossy
             || self.get_plan().level > CongestionLevel::Clear)
             && now - self.link.datagram_at >= self.get_max_speech_silence();
-        for RelaySession { node, path, .. } in &mut self.sessions {
+        for RelaySession { node, path, .. } in
+            self.sessions.iter_mut().take_while(|s| !s.is_dormant)
+        {
             // Only its pings show a talker that the site's last relay has failed.
             let is_urgent = has_airtime
                 && path.is_last_of_site
@@ -316,7 +328,7 @@ impl Connections {
     /// Proves the new address to the relay that has challenged it, and shows it to the others.
     pub fn answer_challenge(&mut self, now: LocalTime, session_index: usize, link: LinkIndex) {
         for index in 0..self.sessions.len() {
-            let is_active = link == self.get_active_link();
+            let is_active = link == self.get_active_link() && !self.sessions[index].is_dormant;
             if let Some((_, path)) = self.find_path(index, link)
                 && (index == session_index
                     || is_active && now - path.datagram_at > FRAME_DURATION && !path.is_silent(now))
@@ -324,11 +336,14 @@ impl Connections {
                 path.enqueue_ping();
             }
         }
+        if !self.sessions[session_index].is_dormant {
+            self.announce_roles_to_dormant(now);
+        }
     }
 
     /// Pings each relay at once, so that it learns the current address and roles.
     pub fn announce_change(&mut self, now: LocalTime) {
-        self.sessions.iter_mut().for_each(|session| session.path.announce_change(now));
+        self.iter_active_mut().for_each(|session| session.path.announce_change(now));
         self.next_timeout = now;
     }
 
@@ -336,6 +351,10 @@ impl Connections {
         while let Some(index) =
             self.sessions.iter().position(|session| session.path.next_ping_at <= now)
         {
+            if self.sessions[index].is_dormant {
+                self.send_dormant_ping(now, index);
+                continue;
+            }
             let others = self.compare_paths(now, index);
             let has_lost_relay = self.has_been_balanced
                 && (self.primary == Some(self.sessions[index].node) || !self.has_live_session(now));

@@ -1,11 +1,10 @@
-//! Chooses the primary and the standby among the attached relays, and closes the other sessions.
+//! Chooses the primary and the standby among the attached relays, and makes the other sessions dormant.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use quayvox_protocol::access::SESSION_TIMEOUT;
+use quayvox_protocol::access::{DORMANT_SESSION_TIMEOUT, SESSION_TIMEOUT};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::TransportCommand;
 use quayvox_routing::NodeId;
 use rand::RngExt;
 
@@ -15,12 +14,12 @@ use crate::outputs::Outputs;
 
 /// Headsets return to a restarted relay at random times in this range, so its load rises gradually.
 const REBALANCE_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(40);
-/// A replaced session stays open this long, for the frames that are in flight.
+/// A replaced session stays active this long, for the frames that are in flight.
 const CLOSE_DELAY: Duration = Duration::from_millis(500);
 
 impl Connections {
     /// Returns the reasons to avoid `session`, the most severe first. A lesser value is better.
-    fn get_penalty(&self, session: &RelaySession) -> [bool; 4] {
+    pub(super) fn get_penalty(&self, session: &RelaySession) -> [bool; 4] {
         [
             session.is_draining,
             session.site != self.sites.site,
@@ -31,7 +30,7 @@ impl Connections {
 
     /// Returns the best live session, other than the one with `excluded`.
     fn find_best_session(&self, now: LocalTime, excluded: Option<NodeId>) -> Option<&RelaySession> {
-        let candidates = self.sessions.iter().filter(|session| Some(session.node) != excluded);
+        let candidates = self.iter_active().filter(|session| Some(session.node) != excluded);
         candidates
             .filter(|session| session.path.is_live(now))
             .min_by_key(|session| (self.get_penalty(session), self.sites.get_rank(session.node)))
@@ -66,8 +65,8 @@ impl Connections {
         current: Option<NodeId>,
         excluded: Option<NodeId>,
     ) -> Option<&RelaySession> {
-        let current =
-            current.filter(|_| current != excluded).and_then(|node| self.find_session(node));
+        let current = current.filter(|_| current != excluded);
+        let current = self.iter_active().find(|session| Some(session.node) == current);
         self.find_best_session(now, excluded)
             .filter(|best| current.is_none_or(|current| self.should_replace(now, current, best)))
             .or(current)
@@ -97,8 +96,11 @@ impl Connections {
         if self.primary != Some(node) {
             outputs.emit_event(Event::PrimaryChanged { previous: self.primary, current: node });
         }
-        let had_standby = self.standby.is_some();
+        let (previous, had_standby) = ((self.primary, self.standby), self.standby.is_some());
         (self.primary, self.standby) = (Some(node), standby);
+        if previous != (self.primary, self.standby) {
+            self.announce_roles_to_dormant(now);
+        }
         for session in &mut self.sessions {
             let is_alone = session.node == node && standby.is_none();
             session.path.is_last_of_site =
@@ -121,28 +123,38 @@ impl Connections {
         self.rebalance_at = Some(now + self.rng.random_range(REBALANCE_DELAY));
     }
 
-    pub(super) fn close_unused_sessions(&mut self, now: LocalTime, outputs: &mut Outputs) {
+    /// Makes each session that has had no role for `CLOSE_DELAY` dormant, or closes it.
+    pub(super) fn retire_unused_sessions(&mut self, now: LocalTime, outputs: &mut Outputs) {
         let roles = [self.primary, self.standby];
-        let has_fallen_back = self.get_primary().is_some_and(|primary| {
-            primary.site != self.sites.site && primary.path.is_synchronized()
-        });
-        self.sessions.retain_mut(|session| {
-            // A failed relay may only be paused, so its session is kept until it is replaced.
+        let is_served = self
+            .get_primary()
+            .is_some_and(|primary| primary.path.is_synchronized() && !primary.path.is_silent(now));
+        for session in self.sessions.iter_mut().take_while(|session| !session.is_dormant) {
+            // A failed relay may only be paused, so its session stays active until it is replaced.
             let is_unused = !roles.contains(&Some(session.node))
                 && if session.path.is_silent(now) {
-                    self.standby.is_some() || has_fallen_back
+                    self.standby.is_some()
+                        || is_served
+                            && (session.is_discovery || self.sites.serving_site != session.site)
                 } else {
                     self.primary.is_some() && session.path.is_synchronized()
                 };
             session.closes_at = is_unused.then(|| session.closes_at.unwrap_or(now + CLOSE_DELAY));
-            let closes = session.closes_at.is_some_and(|time| time <= now)
-                || session.path.get_unanswered_duration(now) > SESSION_TIMEOUT;
-            if closes {
-                outputs
-                    .commands
-                    .push_back(TransportCommand::Close { connection: session.connection });
+            if session.closes_at.is_some_and(|time| time <= now) {
+                if session.is_discovery && session.path.is_silent(now) {
+                    self.sites.queue_next_discovery(session.node);
+                }
+                session.is_dormant = true;
+                session.path.announce_change(now);
             }
-            !closes
+        }
+        self.sessions.sort_by_key(|session| session.is_dormant);
+        self.close_sessions(outputs, |session| {
+            // Such a relay makes a silent session dormant, and the next ping activates it.
+            let timeout =
+                if session.accepts_dormant { DORMANT_SESSION_TIMEOUT } else { SESSION_TIMEOUT };
+            session.path.get_unanswered_duration(now) > timeout
+                || session.is_dormant && !session.accepts_dormant
         });
     }
 }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use quayvox_protocol::access::HeadsetMessage;
 use quayvox_protocol::datagram::{Link, RelayWarning};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
@@ -10,7 +11,7 @@ use quayvox_routing::{NodeId, SiteId};
 
 use super::path::Path;
 
-/// After this long, a headset with no other relay starts a handshake that it would otherwise defer.
+/// After this long, a headset with no other relay searches for one.
 pub(super) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long one `Record::Overloaded` holds.
 const OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(100);
@@ -30,21 +31,26 @@ pub(crate) struct RelaySession {
     pub is_draining: bool,
     /// See `Attach::is_discovery`.
     pub is_discovery: bool,
+    pub is_dormant: bool,
+    pub(super) accepts_dormant: bool,
+    /// What the headset has stated while the session was dormant.
+    pub(super) deferred_messages: Vec<HeadsetMessage>,
     /// The relay has answered with `SESSION_RESET`.
     pub(super) is_reset: bool,
     pub(super) is_isolated: bool,
-    pub(super) defers_standby: bool,
+    /// See `Pong::session_count`.
+    pub(super) session_count: u32,
     /// `RepairPolicy::has_slow_pings` of the latest ping.
     pub(super) expects_slow_pings: bool,
     /// From the relay's newest datagram.
     pub(super) warning: RelayWarning,
     pub(super) warned_at: LocalTime,
     pub(super) overloaded_until: LocalTime,
+    pub(super) connected_at: LocalTime,
+    /// When it attached, or was last activated.
     pub(super) attached_at: LocalTime,
     /// From `Attach` to its reply.
     pub(super) attach_round_trip: Duration,
-    /// See `Attached::standby_delay_ms`.
-    pub(super) standby_delay: Duration,
     /// Set while the session is neither primary nor standby.
     pub(super) closes_at: Option<LocalTime>,
     /// `Pong::routed_frame_count` of the newest pong.
@@ -68,14 +74,17 @@ impl RelaySession {
         self.warning.is_slow || self.path.is_slow()
     }
 
-    /// Returns whether the relay answers, and is not about to stop.
-    pub(super) fn is_usable(&self, now: LocalTime) -> bool {
-        self.path.is_live(now) && !self.is_draining
+    /// Returns whether the relay has stopped answering, or has forgotten the session.
+    pub(super) fn is_lost(&self, now: LocalTime) -> bool {
+        self.is_reset || self.path.is_silent(now)
     }
 
-    pub(super) fn can_serve_site(&self, now: LocalTime, site: SiteId) -> bool {
-        self.site == site
-            && self.is_usable(now)
-            && self.path.get_unanswered_duration(now) < SUSPICION_TIMEOUT
+    /// Returns whether the session has a role, or could soon take one.
+    pub(super) fn is_working(&self, now: LocalTime) -> bool {
+        !(self.is_dormant || self.is_draining || self.path.is_silent(now))
+    }
+
+    pub(super) fn can_activate(&self) -> bool {
+        self.is_dormant && !self.is_reset
     }
 }

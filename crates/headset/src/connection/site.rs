@@ -33,6 +33,11 @@ pub(super) struct SiteSelector {
     pub serving_site: SiteId,
     /// The relays of `site` that are not draining, in rendezvous order.
     pub ranked_relays: Vec<NodeId>,
+    /// All relays in order of preference. Draining ones are included, because the headset may have
+    /// missed the end of a drain.
+    pub all_relays: Vec<NodeId>,
+    /// The relays of `site` that are not spares.
+    pub active_relay_count: u32,
     /// The relays of other sites that discovery has yet to measure.
     pub discovery_queue: Vec<NodeId>,
     /// `None` if discovery is off.
@@ -60,6 +65,8 @@ impl SiteSelector {
             site: config.site,
             serving_site: config.site,
             ranked_relays: Vec::new(),
+            all_relays: Vec::new(),
+            active_relay_count: 0,
             discovery_queue: Vec::new(),
             next_discovery_at: config.discovers_site.then(LocalTime::default),
             discovery_retry_at: LocalTime::default(),
@@ -97,6 +104,12 @@ impl SiteSelector {
             version.0 = version.0.saturating_sub(1);
         }
         self.ranked_relays = self.rank_relays(site);
+        self.active_relay_count = self.topology.partition_relays(site).0.len() as u32;
+        let draining = self.topology.iter_nodes(Role::Relay).filter(|relay| relay.draining);
+        let (local, remote): (Vec<_>, Vec<_>) = draining.partition(|relay| relay.site == site);
+        let draining = local.into_iter().chain(remote).map(|relay| relay.id);
+        let relays = self.ranked_relays.iter().copied().chain(self.iter_other_sites().flatten());
+        self.all_relays = relays.chain(draining).collect();
     }
 
     fn rank_relays(&self, site: SiteId) -> Vec<NodeId> {
@@ -110,22 +123,22 @@ impl SiteSelector {
 
     /// Returns the ranked relays of each other site. All headsets of a site get the same order of
     /// sites, so a crew falls back together.
-    pub fn iter_other_sites(&self) -> impl Iterator<Item = Vec<NodeId>> {
+    fn iter_other_sites(&self) -> impl Iterator<Item = Vec<NodeId>> {
         let sites = &self.topology.sites;
         let rotated = sites.range(self.site..).chain(sites.range(..self.site));
         rotated.filter(|(site, _)| **site != self.site).map(|(site, _)| self.rank_relays(*site))
     }
 
-    /// Returns all relays in order of preference. Draining ones are included, because the headset
-    /// may have missed the end of a drain.
-    pub fn rank_all_relays(&self) -> Vec<&Node> {
-        let draining = self.topology.iter_nodes(Role::Relay).filter(|relay| relay.draining);
-        let (local, remote): (Vec<_>, Vec<_>) = draining.partition(|relay| relay.site == self.site);
-        let ids = (self.ranked_relays.iter().copied())
-            .chain(local.iter().map(|relay| relay.id))
-            .chain(self.iter_other_sites().flatten())
-            .chain(remote.iter().map(|relay| relay.id));
-        ids.map(|id| -> &Node { &self.topology.nodes[&id] }).collect()
+    /// Yields the relays of other sites that are not draining, in order of preference.
+    pub fn iter_fallback_relays(&self) -> impl Iterator<Item = NodeId> {
+        let relays = self.all_relays[self.ranked_relays.len()..].iter().copied();
+        relays.take_while(|node| !self.topology.nodes[node].draining)
+    }
+
+    /// Returns whether the loss of one room would take both `first` and `second`.
+    pub fn share_room(&self, first: Option<NodeId>, second: NodeId) -> bool {
+        let get_room = |node| Some(self.topology.nodes.get(&node)?.get_room_key());
+        first.and_then(get_room) == get_room(second)
     }
 
     pub fn find_relay(&self, address: SocketAddr) -> Option<&Node> {
@@ -134,8 +147,13 @@ impl SiteSelector {
         relays.find(|relay| get_key(relay.address) == get_key(address))
     }
 
-    /// Continues the discovery of `site` with the relay that follows `failed_relay`.
-    pub fn queue_next_discovery(&mut self, site: SiteId, failed_relay: NodeId) {
+    /// Continues the discovery of the site of `failed_relay` with the next relay.
+    pub fn queue_next_discovery(&mut self, failed_relay: NodeId) {
+        let Some(&Node { site, .. }) =
+            self.topology.nodes.get(&failed_relay).map(|node| -> &Node { node })
+        else {
+            return;
+        };
         let relays = self.rank_relays(site).into_iter();
         match relays.skip_while(|relay| *relay != failed_relay).nth(1) {
             Some(relay) => self.discovery_queue.push(relay),
@@ -186,9 +204,9 @@ impl Connections {
         let Some(current) = get_round_trip(primary).filter(|time| *time > REMOTE_ROUND_TRIP) else {
             return;
         };
-        let nearer = self.sessions.iter().find(|session| {
+        let nearer = self.iter_active().find(|session| {
             session.site != primary.site
-                && get_round_trip(session)
+                && get_recent_round_trip(session)
                     .is_some_and(|time| time < REMOTE_ROUND_TRIP.min(current / 2))
         });
         if let Some(site) = nearer.map(|session| session.site) {
@@ -263,15 +281,24 @@ impl Connections {
         let sites = &mut self.sites;
         // An older session's best round trip may predate a move of the headset.
         let home_sessions = self.sessions.iter().filter(|session| {
-            session.site == sites.home_site && session.attached_at > sites.left_home_at
+            !session.is_dormant
+                && session.site == sites.home_site
+                && session.attached_at > sites.left_home_at
         });
-        if home_sessions.filter_map(get_round_trip).any(|time| time < REMOTE_ROUND_TRIP) {
+        if home_sessions.filter_map(get_recent_round_trip).any(|time| time < REMOTE_ROUND_TRIP) {
             sites.set_site(sites.home_site);
         } else if now >= sites.next_home_probe_at {
             sites.next_home_probe_at = now + (now - sites.left_home_at).min(DISCOVERY_INTERVAL);
             sites.discovery_queue.extend(sites.rank_relays(sites.home_site).first());
         }
     }
+}
+
+/// The best round trip of a session that was dormant may predate a move of the headset.
+fn get_recent_round_trip(session: &RelaySession) -> Option<Duration> {
+    let recent = session.path.get_recent_round_trip();
+    get_round_trip(session)
+        .map(|best| if session.connected_at < session.attached_at { recent } else { best })
 }
 
 fn get_round_trip(session: &RelaySession) -> Option<Duration> {

@@ -179,8 +179,10 @@ impl RepairController {
                 self.plan.nack_phase,
             );
             if self.line != LineUse::Unused {
-                self.plan.policy.frames_per_datagram = RepairPolicy::LINE_FRAMES_PER_DATAGRAM;
                 self.plan.is_line_full = self.line == LineUse::Full;
+                // The first of three frames has no time for a repair, unless listeners wait longer.
+                self.plan.policy.frames_per_datagram =
+                    if self.plan.is_line_full { RepairPolicy::LINE_FRAMES_PER_DATAGRAM } else { 2 };
                 // A single round starts late enough not to request a frame that only waits for its batch.
                 if self.plan.is_line_full {
                     self.plan.nack_count = self.plan.nack_count.min(1);

@@ -42,7 +42,8 @@ impl Headset {
     }
 
     pub fn is_power_off_complete(&self, now: LocalTime) -> bool {
-        (self.own_duty.is_power_off_complete(now) || self.connections.sessions.is_empty())
+        (self.own_duty.is_power_off_complete(now)
+            || self.connections.iter_active().next().is_none())
             && self.supervision.is_power_off_complete(now)
             && self.requests.is_power_off_complete(now, self.emergencies.has_unanswered_command())
     }

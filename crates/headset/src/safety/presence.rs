@@ -92,6 +92,11 @@ impl Presence {
         self.reports.values()
     }
 
+    pub fn remove_reports(&mut self, connection: ConnectionId) {
+        self.reports.retain(|(other, _), _| *other != connection);
+        self.unheard_alert_reports.retain(|(other, _)| *other != connection);
+    }
+
     /// Adopts the primary's reports.
     pub fn adopt_reports(&mut self, view: &View, connections: &Connections) {
         self.reports.retain(|(connection, _), _| connections.is_open(*connection));

@@ -340,7 +340,6 @@ fn a_restart_keeps_the_age_of_an_undelivered_emergency() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn an_offer_to_another_site_does_not_delay_the_fallback_to_it() {
     let gaps_ms = Vec::from_iter((12_200..14_400).step_by(200).map(|crash_ms| {
         let mut testbed = Testbed::start(2);
@@ -356,7 +355,7 @@ fn an_offer_to_another_site_does_not_delay_the_fallback_to_it() {
     }));
     assert!(
         gaps_ms.iter().all(|gap_ms| gap_ms.is_some_and(|ms| ms <= 1000)),
-        "known issue: gaps_ms is {gaps_ms:?}"
+        "gaps_ms is {gaps_ms:?}"
     );
 }
 

@@ -38,36 +38,6 @@ fn a_dead_relay_is_replaced_before_the_next_one_fails() {
     assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
 }
 
-/// Returns a site of 1,050 headsets and three relays, 700 ms after the crash of relay 0.
-fn start_with_paced_replacement() -> Testbed {
-    let mut testbed = Testbed::start_with_relays(1050, 3);
-    testbed.press_talk(TALKER);
-    testbed.advance_millis(100);
-    testbed.kill_relay(0);
-    testbed.advance_millis(700);
-    testbed
-}
-
-#[test]
-fn the_headsets_of_a_dead_relay_get_their_new_standby_one_by_one() {
-    let mut testbed = start_with_paced_replacement();
-    let is_promotion = |event: &Event| matches!(event, Event::PrimaryChanged { .. });
-    let promoted = testbed.clients.iter().filter(|client| client.count_events(is_promotion) > 0);
-    let ready_count = promoted.filter(|client| client.engine.is_ready()).count();
-    let waiting_count = testbed.clients.iter().filter(|client| !client.engine.is_ready()).count();
-    assert!(ready_count > 10 && waiting_count > 10, "{ready_count} and {waiting_count}");
-    testbed.advance_millis(1500);
-    assert!(testbed.clients.iter().all(|client| client.engine.is_ready()));
-}
-
-#[test]
-fn a_second_crash_ends_the_standby_delay() {
-    let mut testbed = start_with_paced_replacement();
-    testbed.kill_relay(1);
-    testbed.advance_millis(1000);
-    assert!((0..testbed.clients.len()).all(|index| testbed.get_primary_index(index) == 2));
-}
-
 #[test]
 fn a_draining_relay_is_left_with_no_lost_frame() {
     let mut testbed = Testbed::start_with_relays(2, 3);
@@ -89,20 +59,6 @@ fn a_draining_relay_is_not_dialled_again_at_once() {
     for client in &testbed.clients {
         assert_eq!(client.count_events(|event| matches!(event, Event::AttachRefused { .. })), 0);
     }
-}
-
-#[test]
-fn a_drained_relay_is_dialled_before_the_other_one_counts_as_silent() {
-    let mut testbed = Testbed::start(2);
-    testbed.press_talk(TALKER);
-    testbed.relays[0].as_mut().unwrap().start_drain(testbed.now);
-    testbed.advance_millis(700);
-    testbed.kill_relay(0);
-    testbed.start_relay(0);
-    testbed.advance_millis(500);
-    testbed.kill_relay(1);
-    testbed.advance_millis(280);
-    assert!(testbed.relays[0].as_ref().unwrap().get_status().session_count > 0);
 }
 
 #[test]

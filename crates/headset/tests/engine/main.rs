@@ -2,6 +2,7 @@
 
 mod calls;
 mod congestion;
+mod dormant;
 mod duplicates;
 mod duty;
 mod emergency_voice;

@@ -871,7 +871,8 @@ fn a_joiner_alarms_the_lift_only_after_a_recent_loss_of_contact() {
 #[test]
 fn a_short_pause_of_a_members_only_relay_gives_no_alarm_over_the_limit() {
     let mut testbed = start_burst(35, 0);
-    // The driver cannot attach to the restarted relay.
+    // The driver cannot attach to the restarted relay, and has no other site.
+    (2..4).for_each(|index| testbed.kill_relay(index));
     testbed.clients[DRIVER].receives_messages = false;
     testbed.kill_relay(1);
     testbed.start_relay(1);

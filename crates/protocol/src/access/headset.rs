@@ -116,6 +116,12 @@ pub struct Attach {
     /// The session only measures the site or exchanges alerts, until a ping names it as the primary.
     #[prost(bool, tag = "7")]
     pub is_discovery: bool,
+    /// The session starts in `SessionMode::Dormant`. Set `is_discovery` too, for a relay of 0.2.1.
+    #[prost(bool, tag = "8")]
+    pub is_dormant: bool,
+    /// The headset knows `SessionMode`, so `SESSION_TIMEOUT` makes the session dormant and does not end it.
+    #[prost(bool, tag = "9")]
+    pub accepts_dormant: bool,
     /// The headset reads `Record::View`, and summaries of large channels.
     #[prost(bool, tag = "30")]
     pub accepts_view_records: bool,

@@ -41,6 +41,8 @@ pub const ACCESS_VERSION: u8 = 1;
 pub const PRESENCE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A relay closes a session after this long with no datagram. A shorter roam needs no handshake.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(15);
+/// The same for a dormant session.
+pub const DORMANT_SESSION_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// The wire form of `Revision`.
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]

@@ -57,11 +57,17 @@ pub enum RelayMessage {
     /// The headset's register, if it is off or ahead of `DeviceDetails::duty`.
     #[prost(message, tag = "24")]
     Duty(Duty),
+    /// The session has become dormant, so its `Reachability` and `AlertChannels` are void.
+    #[prost(message, tag = "8")]
+    Dormant(()),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayMessage", tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 21, 22, 23, 24, 40")]
+    #[prost(
+        oneof = "RelayMessage",
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 13, 14, 15, 21, 22, 23, 24, 40"
+    )]
     message: Option<RelayMessage>,
 }
 
@@ -84,6 +90,7 @@ pub struct Attached {
     pub session: u64,
     /// If this relay fails while the headset's other one works, the headset waits this long before
     /// it attaches to a third. It differs between sessions, so that their handshakes are paced.
+    /// Only a headset of 0.2.1 reads it.
     #[prost(uint32, tag = "2")]
     pub standby_delay_ms: u32,
     /// The latest non-zero `DeviceDetails::selection_serial` of this headset's earlier sessions.
@@ -92,6 +99,9 @@ pub struct Attached {
     /// Always true. Without it, a headset of 0.2.1 sends no `HeadsetMessage::Probe`.
     #[prost(bool, tag = "15")]
     pub answers_probes: bool,
+    /// The relay knows `SessionMode`.
+    #[prost(bool, tag = "3")]
+    pub accepts_dormant: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration, serde::Serialize)]

@@ -37,6 +37,14 @@ pub struct Heartbeat {
     /// This trunk within a site loses datagrams, so the recipient sends each frame twice.
     #[prost(bool, tag = "10")]
     pub requests_copies: bool,
+    /// The sender tells headsets when the recipient falls silent, so the recipient sends some
+    /// datagram every 20 ms, unless the line is limited.
+    #[prost(bool, tag = "14")]
+    pub requests_keep_alives: bool,
+    /// Several relays of the sender's site have just failed. They may be the recipient's ingresses,
+    /// so it sends its frames for that site to the sender too.
+    #[prost(bool, tag = "15")]
+    pub requests_frames: bool,
 }
 
 impl Heartbeat {

@@ -110,6 +110,8 @@ fn create_records(values: [u64; 12], payload: &[u8]) -> Vec<Record<'_>> {
             standby: get_flag(6).then_some(NodeId(g)),
             applied,
             policy,
+            mode: [SessionMode::Active, SessionMode::Discovery, SessionMode::Dormant]
+                [k as usize % 3],
         }),
         Record::Pong(Pong {
             ping_sent_at_micros: values[4],
@@ -118,6 +120,7 @@ fn create_records(values: [u64; 12], payload: &[u8]) -> Vec<Record<'_>> {
             is_isolated: get_flag(7),
             defers_standby: get_flag(8),
             routed_frame_count: j,
+            session_count: f,
         }),
         Record::Extension { kind: MIN_EXTENSION_KIND | j as u8, body: payload },
     ]

@@ -71,6 +71,8 @@ fn an_unknown_version_is_named() {
 #[test]
 fn the_largest_heartbeat_fits() {
     let heartbeat = Heartbeat {
+        requests_keep_alives: true,
+        requests_frames: true,
         requests_copies: true,
         revision: Some(Revision::new(u32::MAX, u64::MAX).into()),
         is_current: true,

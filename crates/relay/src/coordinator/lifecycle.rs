@@ -129,14 +129,14 @@ impl Coordinator {
             .and_then(|snapshot| snapshot.topology.nodes.get(&self.config.node));
         self.lifecycle.update_state(now, own_node, &self.peers, self.replica.is_current());
         if self.lifecycle.is_draining && !was_draining {
-            for connection in self.sessions.collect_connections() {
+            for connection in self.sessions.collect_all_connections() {
                 self.send_to_headset(connection, RelayMessage::Drain(()));
             }
         }
         self.replica.store.set_removal(self.lifecycle.removed_at);
         if self.lifecycle.is_removed() {
             // Its peers have dropped its trunks, so it cannot forward while its headsets leave.
-            for connection in self.sessions.collect_connections() {
+            for connection in self.sessions.collect_all_connections() {
                 self.refuse_headset(now, connection, RefusalReason::Draining);
             }
         }

@@ -13,6 +13,7 @@ mod channels;
 mod controls;
 mod dialer;
 mod discarded_routes;
+mod dormant;
 mod duties;
 mod duty_table;
 mod headset_requests;
@@ -167,6 +168,7 @@ impl Coordinator {
             Observation::RetiredSnapshot(snapshot) => drop(snapshot),
             Observation::TappedFrames(frames) => self.recorders.add_frames(now, &frames),
             Observation::SessionChanged(connection, state) => {
+                self.apply_session_mode(now, connection, state);
                 self.update_session_state(now, connection, state)
             }
             Observation::HeadsetDeparted(user, device_tag, run) => {
@@ -175,6 +177,7 @@ impl Coordinator {
             Observation::SessionRoamed(connection, address) => {
                 self.outbox.events.push_back(RelayEvent::PeerRoamed { connection, address });
             }
+            Observation::SessionTimedOut(connection) => self.record_session_timeout(connection),
             Observation::SessionExpired(connection) => {
                 self.record_session_timeout(connection);
                 self.close_connection(now, connection);
@@ -201,6 +204,7 @@ impl Coordinator {
             has_detected_fork: self.replica.has_detected_fork(),
             is_disk_failing: self.replica.store.has_failed(),
             session_count: states.len(),
+            dormant_session_count: self.sessions.dormant.get_count(),
             primary_listener_count: states
                 .filter(|state| state.is_primary && state.is_reachable)
                 .count(),
@@ -221,6 +225,7 @@ impl Coordinator {
         self.renew_subscriptions(now);
         self.update_readiness(now);
         self.repeat_unapplied_views(now);
+        self.close_old_dormant_sessions(now);
         if let Some(snapshot) = &self.snapshot {
             let sessions = self.sessions.by_connection.iter().map(|(connection, session)| {
                 let is_locked = session.device_details.is_some_and(|details| details.is_locked);
@@ -251,6 +256,8 @@ impl Coordinator {
             self.handle_peer_message(now, node, &message);
         } else if self.sessions.by_connection.contains_key(&connection) {
             self.handle_headset_message(now, connection, &message);
+        } else if self.sessions.dormant.get_session(connection).is_some() {
+            self.handle_dormant_message(now, connection, &message);
         } else {
             self.handle_control_message(now, connection, &message);
         }

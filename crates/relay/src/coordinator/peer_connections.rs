@@ -27,7 +27,12 @@ const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(3600);
 
 impl Coordinator {
     pub(super) fn maintain_peers(&mut self, now: LocalTime) {
-        let mut needed = self.peers.select_needed(now, !self.sessions.by_connection.is_empty());
+        let has_sessions =
+            !self.sessions.by_connection.is_empty() || self.sessions.dormant.get_count() > 0;
+        let mut needed = self.peers.select_needed(now, has_sessions);
+        if self.sessions.dormant.get_count() > 0 {
+            needed.extend(self.peers.select_remote_senders());
+        }
         needed.extend(self.tunnels.iter_destinations());
         needed.sort_unstable();
         for &node in &needed {

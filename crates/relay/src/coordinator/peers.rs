@@ -31,6 +31,8 @@ const RECONNECT_THRESHOLD_PER_PEER: Duration = Duration::from_millis(60);
 pub(super) const MAX_CONGESTION_OUTAGE: Duration = Duration::from_secs(3);
 /// How long a substitute ingress has to come up before the next one is tried.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(5);
+/// In a larger cluster, speech from other sites reaches a site's last relay up to 0.5 s later.
+const MAX_REMOTE_SENDER_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Scope {
@@ -243,6 +245,17 @@ impl Peers {
         needed.sort_unstable();
         needed.dedup();
         needed
+    }
+
+    /// Returns the active relays of other sites, unless they are too many. A relay that may have to
+    /// take over its site needs a trunk from each, before their ingresses fail.
+    pub fn select_remote_senders(&self) -> Vec<NodeId> {
+        let remote = self.rankings.iter().filter(|(site, _)| Some(**site) != self.own_site);
+        let relays =
+            remote.flat_map(|(_, ranking)| ranking.relays.iter().take(ranking.active_count));
+        Some(Vec::from_iter(relays.copied().take(MAX_REMOTE_SENDER_COUNT + 1)))
+            .filter(|relays| relays.len() <= MAX_REMOTE_SENDER_COUNT)
+            .unwrap_or_default()
     }
 
     /// Returns the first seeds, and one more for each that has failed.

@@ -382,6 +382,9 @@ impl Coordinator {
         for (connection, pace) in connections {
             self.synchronize_session_at(now, connection, pace);
         }
+        let users = changes.iter().flat_map(|affected| &affected.users);
+        let dormant = users.flat_map(|user| self.sessions.dormant.iter_connections(*user));
+        self.check_dormant_sessions(now, dormant.collect());
         self.release_newer_sessions(now);
         if has_new_revision && self.alerts.has_pending_alerts() {
             self.timers.schedule(Timer::Maintenance, now);

@@ -13,6 +13,7 @@ use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{HeadsetId, Revision, SiteId, Snapshot, UserId};
 use slab::Slab;
 
+use super::dormant::DormantSessions;
 use super::duties::SessionDuty;
 use super::session_views::SessionViews;
 use super::timed_out_sessions::TimedOutSessions;
@@ -21,6 +22,8 @@ use crate::rate_limit::RateLimiter;
 use crate::worker::{ChannelList, Instruction, SessionSetup, SessionState};
 
 const MAX_SESSION_COUNT: usize = 50_000;
+/// With this many sessions, the transport's remaining connections are left to active ones.
+const MAX_DORMANT_TOTAL: usize = 24_000;
 /// The interval between the handshakes of this relay's headsets after it fails. See
 /// `journal/scale-on-real-processes.md`.
 const STANDBY_INTERVAL_MS: u32 = 3;
@@ -39,6 +42,7 @@ pub(super) struct AttachedSession {
     /// Where the headset is, which differs from the relay's site during a fallback.
     pub site: SiteId,
     pub address: SessionAddress,
+    pub attached_at: LocalTime,
     pub state: SessionState,
     /// It took the place of a session whose datagrams were arriving.
     pub replaces_live_session: bool,
@@ -64,7 +68,7 @@ pub(super) struct AttachedSession {
     pub device_faults: DeviceFaults,
     pub device_details: Option<quayvox_protocol::access::DeviceDetails>,
     /// The headset's previous connection, until it is told which instance has replaced it.
-    replaced_connection: Option<ConnectionId>,
+    pub replaced_connection: Option<ConnectionId>,
     /// The headset sends `OfferAlert`, so its `RaiseAlert` is a duplicate without the sender.
     offers_alerts: bool,
     probe_limiter: RateLimiter<10, 20>,
@@ -78,9 +82,17 @@ impl AttachedSession {
     pub fn iter_channels(&self) -> impl Iterator<Item = quayvox_routing::ChannelId> {
         self.channels.iter().copied().chain(self.alert_channels.iter_ids())
     }
+
+    /// Forgets what the headset has been sent, because its other relays now change that.
+    pub fn clear_deliveries(&mut self) {
+        self.views.accepts_records = std::mem::take(&mut self.views).accepts_records;
+        (self.final_reports, self.sent_alert_channels) = Default::default();
+        (self.duty, self.requested_rights, self.statistics) = Default::default();
+    }
 }
 
 pub(super) struct Sessions {
+    pub dormant: DormantSessions,
     pub by_connection: BTreeMap<ConnectionId, AttachedSession>,
     /// Each session under both its `subject` and its `user`.
     by_user: BTreeSet<(UserId, ConnectionId)>,
@@ -96,6 +108,7 @@ pub(super) struct Sessions {
 impl Sessions {
     pub fn new(worker_count: usize) -> Self {
         Self {
+            dormant: DormantSessions::default(),
             by_connection: BTreeMap::new(),
             by_user: BTreeSet::new(),
             indices: vec![Slab::new(); worker_count],
@@ -134,12 +147,21 @@ impl Sessions {
         self.by_connection.keys().copied().collect()
     }
 
+    /// Includes the dormant sessions.
+    pub fn collect_all_connections(&self) -> Vec<ConnectionId> {
+        [self.collect_connections(), self.dormant.collect_connections()].concat()
+    }
+
+    fn get_total_count(&self) -> usize {
+        self.by_connection.len() + self.dormant.get_count()
+    }
+
     /// Keeps a crew on one forwarder, so that its frames cross no thread, unless that forwarder has
     /// a quarter more sessions than the mean.
     fn allocate_address(&mut self, snapshot: &Snapshot, user: UserId) -> SessionAddress {
         const MAX_CREW_SIZE: usize = 32;
         let worker_count = self.indices.len();
-        let max_session_count = self.by_connection.len() / worker_count * 5 / 4 + MAX_CREW_SIZE;
+        let max_session_count = self.get_total_count() / worker_count * 5 / 4 + MAX_CREW_SIZE;
         let channels = snapshot
             .users
             .get(&user)
@@ -212,26 +234,23 @@ impl Coordinator {
     ) -> Result<(), RefusalReason> {
         let applied = attach.applied.map(Revision::from);
         let snapshot = self.snapshot.clone().ok_or(RefusalReason::Unavailable)?;
-        self.check_enrolment(user, headset, applied)?;
-        if !self.replica.recovery.may_forward() && applied.is_none()
-            || self.replica.may_have_rolled_back()
-            || attach.needs_current_relay && !self.replica.is_current()
-        {
+        self.check_admission((user, headset), applied)?;
+        if attach.needs_current_relay && !self.replica.is_current() {
             return Err(RefusalReason::Unavailable);
         } else if self.refuses_headsets(attach.has_no_alternative) {
             return Err(RefusalReason::Draining);
-        } else if self.sessions.by_connection.len() >= MAX_SESSION_COUNT {
+        } else if self.sessions.get_total_count() >= MAX_SESSION_COUNT
+            || attach.is_dormant && self.sessions.get_total_count() >= MAX_DORMANT_TOTAL
+        {
             return Err(RefusalReason::Overloaded);
         }
-        // A pooled device may have timed out under another holder.
-        self.sessions
-            .timed_out
-            .retain(|_, report| (report.user, report.headset) != (user.0, headset.0));
         let replaced_connection = self.sessions.find_connection(user, headset);
         let replaces_live_session = replaced_connection.is_some_and(|replaced| {
             let state = self.sessions.by_connection[&replaced].state;
             state.is_reachable && state.has_received_datagram
         });
+        let replaced_connection =
+            replaced_connection.or(self.sessions.dormant.find_connection(user, headset));
         if let Some(replaced) = replaced_connection {
             self.remove_session(now, replaced);
             self.pending.schedule_close(replaced, now + REFUSAL_TIMEOUT);
@@ -239,7 +258,6 @@ impl Coordinator {
 
         let connection = handshake.connection;
         let address = self.sessions.allocate_address(&snapshot, user);
-        self.sessions.by_user.insert((user, connection));
         let session = AttachedSession {
             subject: user,
             device_details: None,
@@ -248,6 +266,7 @@ impl Coordinator {
             site: SiteId(attach.site),
             address,
             state: SessionState { is_reachable: true, applied, ..SessionState::default() },
+            attached_at: now,
             replaces_live_session,
             is_discovery: attach.is_discovery,
             accepts_member_list: attach.accepts_member_list,
@@ -269,8 +288,6 @@ impl Coordinator {
             request_limiter: RateLimiter::default(),
             alert_limiter: RateLimiter::default(),
         };
-        self.sessions.by_connection.insert(connection, session);
-        self.sessions.newest_applied = self.sessions.newest_applied.max(applied);
         let link = Link::new(&handshake.keys, SessionAddress::from_bits(attach.session));
         let setup = Box::new(SessionSetup {
             connection,
@@ -279,6 +296,8 @@ impl Coordinator {
             address: handshake.address,
             link,
             token_secret: self.incarnation ^ connection.0,
+            is_dormant: attach.is_dormant,
+            accepts_dormant: attach.accepts_dormant,
         });
         self.outbox.instruct_worker(
             address.worker.into(),
@@ -292,6 +311,7 @@ impl Coordinator {
             RelayMessage::Attached(Attached {
                 session: address.to_bits(),
                 answers_probes: true,
+                accepts_dormant: true,
                 standby_delay_ms,
                 selection_serial: self
                     .sessions
@@ -300,15 +320,55 @@ impl Coordinator {
                     .map_or(0, |serial| *serial),
             }),
         );
-        self.update_local_presence(now, user);
+        if attach.is_dormant {
+            self.sessions.dormant.insert_session(connection, session);
+        } else {
+            self.start_session(now, connection, session);
+        }
+        Ok(())
+    }
+
+    /// The checks of each attachment, and of each activation of a dormant session.
+    pub(super) fn check_admission(
+        &self,
+        (user, headset): (UserId, HeadsetId),
+        applied: Option<Revision>,
+    ) -> Result<(), RefusalReason> {
+        self.check_enrolment(user, headset, applied)?;
+        let has_no_routes = !self.replica.recovery.may_forward() && applied.is_none();
+        if has_no_routes || self.replica.may_have_rolled_back() {
+            return Err(RefusalReason::Unavailable);
+        }
+        Ok(())
+    }
+
+    /// Makes a new or a dormant session active.
+    pub(super) fn start_session(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+        session: AttachedSession,
+    ) {
+        let AttachedSession { subject, user, headset, device_details, .. } = session;
+        // A pooled device may have timed out under another holder.
+        self.sessions
+            .timed_out
+            .retain(|_, report| (report.user, report.headset) != (subject.0, headset.0));
+        self.sessions.by_user.extend([(subject, connection), (user, connection)]);
+        self.sessions.newest_applied = self.sessions.newest_applied.max(session.state.applied);
+        self.sessions.by_connection.insert(connection, session);
+        if let Some(site) = device_details.and_then(|details| details.site) {
+            self.set_session_site(now, connection, SiteId(site));
+        }
+        // A pooled device's holder may have changed while the session was dormant.
         self.synchronize_session(now, connection);
+        self.update_local_presence(now, user);
         self.recorders.send_status(now, connection);
         if self.lifecycle.is_draining() {
             self.send_to_headset(connection, RelayMessage::Drain(()));
         }
-        self.alerts.invalidate_deliveries();
-        self.report_session(now, user, headset);
-        Ok(())
+        self.alerts.invalidate_connection(connection);
+        self.report_session(now, subject, headset);
     }
 
     fn find_remote_site(&self, site: SiteId) -> Option<SiteId> {
@@ -360,17 +420,29 @@ impl Coordinator {
 
     pub(super) fn remove_session(&mut self, now: LocalTime, connection: ConnectionId) {
         self.record_session_end(now, connection);
+        let session = self.deactivate_session(now, connection);
+        if let Some(session) = session.or_else(|| self.sessions.dormant.take_session(connection)) {
+            let SessionAddress { worker, index } = session.address;
+            self.sessions.indices[usize::from(worker)].remove(index as usize);
+            self.outbox.instruct_worker(worker.into(), Instruction::RemoveSession { index });
+        }
+    }
+
+    /// Takes an active session out of routes, presence and reports. Its forwarder keeps its keys.
+    pub(super) fn deactivate_session(
+        &mut self,
+        now: LocalTime,
+        connection: ConnectionId,
+    ) -> Option<AttachedSession> {
         self.set_session_channels(connection, &[]);
         self.set_session_alert_channels(connection, Default::default());
-        let Some(session) = self.sessions.by_connection.remove(&connection) else { return };
-        let SessionAddress { worker, index } = session.address;
+        let session = self.sessions.by_connection.remove(&connection)?;
         self.recorders.remove_headset(connection);
         self.sessions.by_user.remove(&(session.subject, connection));
         self.sessions.by_user.remove(&(session.user, connection));
-        self.sessions.indices[usize::from(worker)].remove(index as usize);
-        self.outbox.instruct_worker(worker.into(), Instruction::RemoveSession { index });
         self.update_local_presence(now, session.user);
         self.report_session(now, session.subject, session.headset);
+        Some(session)
     }
 
     pub(super) fn handle_headset_message(

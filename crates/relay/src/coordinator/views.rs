@@ -85,6 +85,7 @@ impl Coordinator {
     }
 
     pub(super) fn synchronize_all_sessions(&mut self, now: LocalTime) {
+        self.check_dormant_sessions(now, self.sessions.dormant.collect_connections());
         for connection in self.sessions.collect_connections() {
             self.synchronize_session_at(now, connection, Pace::Paced);
         }

@@ -11,6 +11,8 @@ use quayvox_protocol::time::LocalTime;
 pub(super) const MESH_FAST_INTERVAL: Duration = Duration::from_millis(10);
 /// The second ingress already carries each frame, so no gap waits for this detection.
 pub(super) const REMOTE_FAST_INTERVAL: Duration = Duration::from_millis(100);
+/// See `Heartbeat::requests_keep_alives`.
+pub(super) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(20);
 /// The silence that counts as a failure, in fast intervals.
 const MISSED_HEARTBEAT_COUNT: u32 = 3;
 /// The heartbeat interval of a monitoring relay, and the shortest of a trunk that is down.
@@ -31,6 +33,10 @@ pub(super) struct FailureDetector {
     /// The peer's headsets have fallen back to this site, and need the line themselves.
     pub is_peer_stopped: bool,
     pub round_trip: Duration,
+    /// Until this time, heartbeats request keep-alives.
+    pub watched_until: LocalTime,
+    /// When the peer expects the next datagram, if it requests keep-alives.
+    keep_alive_at: Option<LocalTime>,
     is_receiving: bool,
     pub last_received: LocalTime,
     last_heartbeat_sent: LocalTime,
@@ -46,6 +52,8 @@ impl FailureDetector {
             trunk_count: 1,
             is_peer_stopped: false,
             round_trip: Duration::ZERO,
+            watched_until: now,
+            keep_alive_at: None,
             is_receiving: false,
             last_received: now,
             last_heartbeat_sent: now,
@@ -76,6 +84,12 @@ impl FailureDetector {
 
     pub fn record_heartbeat_sent(&mut self, now: LocalTime) {
         self.last_heartbeat_sent = now;
+    }
+
+    /// Call it for each datagram that is sent, or queued as a heartbeat.
+    pub fn schedule_keep_alive(&mut self, now: LocalTime, is_requested: bool) {
+        let time = round_down(now + KEEP_ALIVE_INTERVAL, KEEP_ALIVE_INTERVAL / 2);
+        self.keep_alive_at = (is_requested && self.is_receiving).then_some(time);
     }
 
     /// Returns whether the fast rate was off.
@@ -113,6 +127,7 @@ impl FailureDetector {
 
     pub fn is_heartbeat_due(&self, now: LocalTime) -> bool {
         now >= self.get_heartbeat_deadline(now)
+            || self.keep_alive_at.is_some_and(|time| time <= now)
     }
 
     /// Returns whether a datagram with frames should carry the heartbeat, which would otherwise be
@@ -124,6 +139,7 @@ impl FailureDetector {
     /// Returns a time after `now` at which to call `check_silence` and `is_heartbeat_due`.
     pub fn get_next_deadline(&self, now: LocalTime) -> LocalTime {
         let mut deadline = self.get_heartbeat_deadline(now);
+        deadline = deadline.min(self.keep_alive_at.unwrap_or(deadline));
         if self.is_receiving {
             deadline = deadline.min(self.get_silence_deadline(now));
             if !self.is_suspecting(now) {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::access::{PRESENCE_TIMEOUT, SESSION_TIMEOUT};
+use quayvox_protocol::access::{DORMANT_SESSION_TIMEOUT, PRESENCE_TIMEOUT, SESSION_TIMEOUT};
+use quayvox_protocol::datagram::SessionMode;
 use quayvox_protocol::distribution::STATUS_INTERVAL;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::NodeId;
@@ -30,6 +31,8 @@ pub(super) struct Liveness {
     pub has_lost_headsets: bool,
     pub has_lost_mesh: bool,
     pub stalls: StallMonitor,
+    /// See `Pong::session_count`.
+    pub session_count: u32,
     /// A frame from another site has arrived since the last sweep.
     pub is_ingress: bool,
     /// `None` while no headset is reachable, and on forwarders that send no heartbeats.
@@ -65,6 +68,7 @@ impl Forwarder {
         self.liveness.stalls.record_timer_lateness(now, now - deadline);
         if now - deadline > STALL_THRESHOLD {
             self.liveness.last_headset_datagram = now;
+            self.dormant.restart_watches(now);
             self.trunks
                 .trunks
                 .iter_mut()
@@ -99,7 +103,9 @@ impl Forwarder {
             self.table.find_audience(route).is_some_and(|(indices, _)| !indices.is_empty())
         });
         self.report_send_rate(now);
+        self.renew_watches(now);
         if !self.cache.is_empty()
+            || !self.dormant.is_empty()
             || !self.lines.is_empty()
             || !self.table.user_sessions.is_empty()
             || self.worker_count > 1
@@ -147,25 +153,40 @@ impl Forwarder {
 
     /// Returns a lower bound on the datagrams per second that the headsets send.
     fn sweep_sessions(&mut self, now: LocalTime) -> u32 {
-        let (mut reachable_count, mut frame_rate) = (0u32, 0);
-        for (session, listener) in self.table.activities.iter_mut().zip(&self.table.listeners) {
+        let (mut session_count, mut reachable_count, mut frame_rate) = (0, 0u32, 0);
+        let mut timed_out_indices = Vec::new();
+        let sessions = self.table.activities.iter_mut().zip(&self.table.listeners);
+        for (index, (session, listener)) in sessions.enumerate() {
             let Some(session) = session else { continue };
             let previous_state = session.state;
             let silence = now - session.last_heard;
             session.state.is_reachable &=
                 silence < PRESENCE_TIMEOUT * (1 + u32::from(listener.has_slow_pings));
             session.state.talk_channel.take_if(|_| now - session.last_frame_at > TALK_TIMEOUT);
+            session_count += u32::from(!listener.is_dormant);
             reachable_count += u32::from(session.state.is_reachable);
             if listener.is_primary && session.state.talk_channel.is_some() {
                 frame_rate += FRAMES_PER_SECOND / (1 + 2 * u32::from(listener.has_slow_pings));
             }
-            if silence > SESSION_TIMEOUT {
+            if silence > SESSION_TIMEOUT && session.accepts_dormant && !listener.is_dormant {
+                self.observations.push_back(Observation::SessionTimedOut(session.connection));
+                (session.state.mode, session.state.is_primary) = (SessionMode::Dormant, false);
+                timed_out_indices.push(index as u32);
+            }
+            let timeout =
+                if session.accepts_dormant { DORMANT_SESSION_TIMEOUT } else { SESSION_TIMEOUT };
+            if silence > timeout {
                 self.observations.push_back(Observation::SessionExpired(session.connection));
             } else if session.state != previous_state {
                 self.observations
                     .push_back(Observation::SessionChanged(session.connection, session.state));
             }
         }
+        for index in timed_out_indices {
+            self.table.set_dormant(index, true);
+            self.dormant.insert_session(index, Default::default());
+        }
+        self.liveness.session_count = session_count * self.worker_count as u32;
         (reachable_count * 3).div_ceil(4) + frame_rate
     }
 
@@ -177,6 +198,7 @@ impl Forwarder {
         let previous_state = trunk.reported_state;
         if is_mesh && trunk.reported_failure.replace(has_failed) != Some(has_failed) {
             self.publish_peer_health(now, node, has_failed);
+            self.check_watches(now);
         }
         if self.is_report_due(now, is_mesh, previous_state, state) {
             self.trunks.trunks[index].reported_state = state;
@@ -231,7 +253,7 @@ impl Forwarder {
         }
     }
 
-    fn broadcast_transfer(&mut self, transfer: Transfer) {
+    pub(super) fn broadcast_transfer(&mut self, transfer: Transfer) {
         let others = (0..self.worker_count).filter(|index| *index != self.worker_index);
         self.transfers.extend(others.map(|index| (index, transfer)));
     }

@@ -145,7 +145,7 @@ impl Scheduler {
         while let Some(index) = self.keep_alive_timers.pop_due(now) {
             let listener = &mut listeners[index as usize];
             if listener.keep_alive_millis > 0 {
-                listener.pending.push(Pending::KeepAlive);
+                listener.pending.push(Pending::KeepAlive(0));
                 self.push_session(now, TrafficClass::Repair, (index, listener));
             }
         }

@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 
-use quayvox_protocol::access::SESSION_TIMEOUT;
+use quayvox_protocol::access::DORMANT_SESSION_TIMEOUT;
 use quayvox_protocol::datagram::SESSION_RESET;
 use quayvox_protocol::machine::Transmit;
 use quayvox_protocol::time::LocalTime;
@@ -20,7 +20,7 @@ pub(super) struct ResetQueue {
 impl ResetQueue {
     pub fn new(started_at: LocalTime) -> Self {
         Self {
-            ends_at: started_at + SESSION_TIMEOUT,
+            ends_at: started_at + DORMANT_SESSION_TIMEOUT,
             limiter: RateLimiter::default(),
             destinations: Vec::new(),
         }
@@ -46,7 +46,7 @@ impl ResetQueue {
 fn only_a_longer_datagram_soon_after_the_start_gets_a_reset() {
     let (start, source) = (LocalTime::MIN_START, SocketAddr::from(([192, 0, 2, 1], 1)));
     for (now, length, expected) in
-        [(start, 60, true), (start, 12, false), (start + SESSION_TIMEOUT, 60, false)]
+        [(start, 60, true), (start, 12, false), (start + DORMANT_SESSION_TIMEOUT, 60, false)]
     {
         let mut queue = ResetQueue::new(start);
         queue.answer_datagram(now, source, length);

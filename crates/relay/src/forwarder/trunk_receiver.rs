@@ -128,6 +128,7 @@ impl TrunkReceiver<'_> {
         if let Some(heartbeat) = heartbeat {
             needs_reply |= heartbeat.requests_fast_rate && trunk.detector.grant_fast_rate(now);
             needs_reply |= heartbeat.requests_reply;
+            needs_reply |= heartbeat.requests_keep_alives && !trunk.heartbeat.requests_keep_alives;
             needs_reply |= !heartbeat.is_receiving && trunk.detector.is_receiving();
             trunk.heartbeat = heartbeat;
         }

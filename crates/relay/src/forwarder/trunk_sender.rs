@@ -74,6 +74,7 @@ impl TrunkSender<'_> {
                     is_receiving: trunk.detector.is_receiving(),
                     requests_reply: trunk.detector.is_suspecting(now),
                     requests_fast_rate: trunk.detector.is_monitoring(now),
+                    requests_keep_alives: now < trunk.detector.watched_until,
                     requests_feedback: line
                         .as_ref()
                         .is_some_and(|line| line.get_level() > LineLevel::Clear),
@@ -95,6 +96,8 @@ impl TrunkSender<'_> {
                 }
             }
             let is_limited = line.as_ref().is_some_and(|line| line.get_level() > LineLevel::Clear);
+            let sends_keep_alives = trunk.heartbeat.requests_keep_alives && !is_limited;
+            trunk.detector.schedule_keep_alive(now, sends_keep_alives);
             let records = &mut trunk.pending_supervision;
             while records.pop_front_if(|record| record.write_record(&mut writer)).is_some() {}
             while trunk.pending_signals.pop_front_if(|record| writer.push(record)).is_some() {}

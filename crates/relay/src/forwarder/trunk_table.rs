@@ -409,7 +409,12 @@ impl TrunkTable {
         }
         // An ingress that has lost its mesh still has its own listeners.
         let is_degraded = |index: &usize| self.trunks[*index].is_up() && !is_healthy(index);
-        selected.extend(ranking.take(INGRESS_COUNT).filter(is_degraded));
+        selected.extend(ranking.clone().take(INGRESS_COUNT).filter(is_degraded));
+        for index in ranking.filter(|index| self.trunks[*index].heartbeat.requests_frames) {
+            if self.trunks[index].is_up() && !selected.contains(&index) {
+                selected.push(index);
+            }
+        }
         selected
     }
 
@@ -464,6 +469,7 @@ impl TrunkTable {
         let trunk = &mut self.trunks[index];
         trunk.needs_heartbeat = true;
         trunk.detector.record_heartbeat_sent(now);
+        trunk.detector.schedule_keep_alive(now, trunk.heartbeat.requests_keep_alives);
         self.queue_trunk(index);
         self.schedule_timer(now, index);
     }

@@ -143,7 +143,7 @@ impl Forwarder {
             self.view_timers.set_deadline(index, deadline);
             // Records that wait for a datagram take the update with them.
             if is_sender && listener.pending.is_empty() {
-                let (class, record) = (TrafficClass::Signalling, Pending::KeepAlive);
+                let (class, record) = (TrafficClass::Signalling, Pending::KeepAlive(0));
                 let result = self.scheduler.push_record(now, class, (index, listener), record);
                 self.counters.count_error(result);
             }

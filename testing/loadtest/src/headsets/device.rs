@@ -19,6 +19,8 @@ use super::renewal::DeviceRenewal;
 use super::{DeviceStatus, HeadsetSpec};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// The run does not wait longer for the dormant sessions of a connected headset.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(50);
 /// A mix tick sends nothing, so it may wait this long for the device's next datagram or timer, which
 /// finds the device's memory in the cache. See `journal/load-generator.md`.
 const MIX_TICK_SLACK: Duration = Duration::from_millis(30);
@@ -65,6 +67,7 @@ pub struct Device {
     captures_until: HarnessTime,
     status: Arc<DeviceStatus>,
     status_deadline: HarnessTime,
+    connected_at: Option<HarnessTime>,
 }
 
 impl Device {
@@ -85,6 +88,7 @@ impl Device {
             stack_deadline: HarnessTime::NEVER,
             captures_until: HarnessTime(0),
             status,
+            connected_at: None,
             status_deadline: HarnessTime(0),
         }
     }
@@ -226,6 +230,9 @@ impl Device {
         let Some(HeadsetStack { engine, .. }) = &self.stack else { return };
         if self.status.has_connected.fetch_or(engine.is_ready(), Relaxed) {
             self.status_deadline = self.time + STATUS_INTERVAL;
+            let is_overdue =
+                self.time - *self.connected_at.get_or_insert(self.time) > SETTLE_TIMEOUT;
+            self.status.has_settled.fetch_or(engine.is_settled() || is_overdue, Relaxed);
         }
         let primary = engine.get_status(self.agent.get_local_time(self.time)).primary;
         self.status.primary_relay.store(primary.unwrap_or_default().0, Relaxed);

@@ -72,6 +72,8 @@ pub struct PoolStatus {
 #[derive(Default)]
 struct DeviceStatus {
     has_connected: AtomicBool,
+    /// It also has its dormant sessions, as a headset has for nearly all of a shift.
+    has_settled: AtomicBool,
     /// A node id; 0 if there is none.
     primary_relay: AtomicU32,
 }
@@ -191,7 +193,7 @@ impl HeadsetPool {
     pub fn get_status(&self) -> PoolStatus {
         let mut status = PoolStatus::default();
         for device in &self.statuses {
-            status.connected_count += usize::from(device.has_connected.load(Relaxed));
+            status.connected_count += usize::from(device.has_settled.load(Relaxed));
             let relay = NodeId(device.primary_relay.load(Relaxed));
             *status.listener_counts.entry(relay).or_default() += 1;
         }

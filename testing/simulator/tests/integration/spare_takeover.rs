@@ -2,7 +2,7 @@ use quayvox_harness::{Scenario, analyze};
 use quayvox_simulator::simulate_scenario;
 
 #[test]
-fn audio_resumes_within_a_second_after_all_active_relays_crash() {
+fn audio_resumes_within_300_ms_after_all_active_relays_crash() {
     for (seed, active_count) in [(1, 3), (2, 3), (3, 2), (4, 5)] {
         let overrides =
             [format!("seed={seed}"), format!("cluster.active_relays_per_site={active_count}")];
@@ -13,6 +13,7 @@ fn audio_resumes_within_a_second_after_all_active_relays_crash() {
         let report = analyze(&simulate_scenario(&scenario).unwrap());
         println!("{}", report.format_summary());
         assert!(report.is_success());
-        assert!((300.0..=1000.0).contains(&report.gap_ms.unwrap().max));
+        assert!(report.gap_ms.unwrap().max <= 1000.0);
+        assert!((40.0..=300.0).contains(&report.silence_ms.unwrap().max));
     }
 }

@@ -76,7 +76,6 @@ fn battery_swaps_on_a_large_channel_keep_shared_access_points_on_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn the_crash_of_two_of_three_relays_causes_no_alarm() {
     let event = "{at_s=2, repeat_every_s=8, action='kill_relay', site=0, for_s=3}";
     let events = format!("events=[{event}, {event}]");
@@ -85,6 +84,6 @@ fn the_crash_of_two_of_three_relays_causes_no_alarm() {
         let scenario = Scenario { random_faults: None, ..parse_scenario(seed, &overrides) };
         let report = analyze(&simulate_scenario(&scenario).unwrap());
         assert!(report.is_success(), "{}", report.format_summary());
-        assert_eq!(report.false_alarm_examples, [""; 0], "known issue: seed {seed}");
+        assert_eq!(report.false_alarm_examples, [""; 0], "seed {seed}");
     }
 }

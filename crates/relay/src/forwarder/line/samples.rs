@@ -64,6 +64,14 @@ impl BaseTransit {
         Duration::from_micros(excess.max(0) as u64)
     }
 
+    /// A path with no minimum yet takes `echo` as delayed by `excess`. A dormant session may start
+    /// behind a queue, which only its earlier round trips show.
+    pub fn seed_minimum(&mut self, echo: ClockEcho, excess: Duration) {
+        let transit = echo.received_at_micros.wrapping_sub(echo.sent_at_micros) as u32;
+        let minimum = transit.wrapping_sub(excess.as_micros() as u32);
+        self.0.get_or_insert((minimum, LocalTime::from_micros(echo.sent_at_micros)));
+    }
+
     pub fn convert_echo(&mut self, echo: ClockEcho, valid_from: LocalTime) -> Sample {
         let sent_at = LocalTime::from_micros(echo.sent_at_micros);
         let excess_delay = self.compute_excess(sent_at, echo.received_at_micros as u32, valid_from);

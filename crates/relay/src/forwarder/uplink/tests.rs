@@ -24,6 +24,8 @@ fn a_panic_on_a_headsets_datagram_costs_only_its_session() {
     };
     for index in 0..2 {
         let setup = Box::new(SessionSetup {
+            is_dormant: false,
+            accepts_dormant: false,
             connection: ConnectionId(index.into()),
             user: UserId(index),
             remote_site: None,
@@ -39,7 +41,13 @@ fn a_panic_on_a_headsets_datagram_costs_only_its_session() {
     let mut buffer = [0; MAX_DATAGRAM_SIZE];
     for index in [1, 0] {
         let mut writer = DatagramWriter::new(&mut buffer);
-        let ping = Ping { primary: node, standby: None, applied: None, policy: Default::default() };
+        let ping = Ping {
+            primary: node,
+            standby: None,
+            applied: None,
+            policy: Default::default(),
+            mode: Default::default(),
+        };
         writer.push(&Record::Ping(ping));
         let length = create_link(index).seal(now, writer);
         forwarder.handle_datagram(now, get_address(index), &mut buffer[..length]);

@@ -70,6 +70,7 @@ impl MockHeadset {
             standby: self.relays.get(1).copied(),
             applied,
             policy: self.policy,
+            mode: Default::default(),
         };
         for relay in self.relays.clone() {
             let echo = self.links.get_mut(&relay).and_then(|link| link.clock.take_echo());

@@ -227,6 +227,7 @@ impl<'a> VoiceGenerator<'a> {
                     standby,
                     applied: voice.applied,
                     policy,
+                    mode: Default::default(),
                 }));
             }
             Content::Nack(id) => drop(writer.push(&Record::Nack(id))),

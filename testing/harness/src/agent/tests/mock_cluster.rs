@@ -188,6 +188,7 @@ impl MockCluster {
                         is_isolated: false,
                         defers_standby: false,
                         routed_frame_count: 0,
+                        session_count: 1,
                     }));
                     self.send_records(index, &records);
                 }

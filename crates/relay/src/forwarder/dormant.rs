@@ -1,0 +1,223 @@
+//! Tells the headsets of dormant sessions that their primary and standby have both fallen silent.
+//! An idle headset would notice that only at its next ping. See `journal/dormant-sessions.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayvox_protocol::datagram::{Ping, SessionMode};
+use quayvox_protocol::time::LocalTime;
+use quayvox_routing::NodeId;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::Forwarder;
+use super::failure_detector::KEEP_ALIVE_INTERVAL;
+use super::scheduler::TrafficClass;
+use super::session::Pending;
+use super::session_timers::SessionTimers;
+use crate::slots::compute_next_slot;
+use crate::worker::{INGRESS_COUNT, TRUNK_WORKER, Transfer};
+
+/// A watched relay is silent after this long with no datagram, which allows for one lost keep-alive.
+const SILENCE_TIMEOUT: Duration = KEEP_ALIVE_INTERVAL.saturating_mul(3);
+/// Only a silence that follows this long without one counts. Otherwise its cause is more likely a
+/// congested line, or a peer that sends no keep-alives.
+const MIN_STEADY_DURATION: Duration = Duration::from_millis(500);
+/// How long a watch lasts unless a sweep renews it.
+const WATCH_LEASE: Duration = Duration::from_secs(1);
+/// By then, other sites have replaced their ingresses.
+const FRAME_REQUEST_DURATION: Duration = Duration::from_secs(1);
+/// A notice is repeated until the headset pings, in the headset's slot of this period.
+const NOTICE_PERIOD: Duration = Duration::from_millis(20);
+const MAX_NOTICE_COUNT: u8 = 5;
+/// The first notice to another site is padded to about what a headset gets in 60 ms, so that its
+/// delay shows whether the line can carry that headset.
+const LINE_TEST_SIZE: u8 = 250;
+
+struct DormantSession {
+    /// The primary and the standby that its latest ping named.
+    relays: SmallVec<[NodeId; 2]>,
+    remaining_notice_count: u8,
+}
+
+struct Watch {
+    expires_at: LocalTime,
+    /// The start of the watch, or the latest time at which the relay was silent.
+    steady_since: LocalTime,
+}
+
+#[derive(Default)]
+pub(super) struct DormantTable {
+    sessions: FxHashMap<u32, DormantSession>,
+    /// How many of `sessions` name each relay.
+    relay_counts: BTreeMap<NodeId, usize>,
+    silent_relays: BTreeSet<NodeId>,
+    notice_timers: SessionTimers,
+    /// Those of all forwarders. Only the trunk worker has any.
+    watches: BTreeMap<NodeId, Watch>,
+    check_at: Option<LocalTime>,
+    /// See `Heartbeat::requests_frames`.
+    pub requests_frames_until: LocalTime,
+}
+
+impl DormantTable {
+    pub fn is_empty(&self) -> bool {
+        self.sessions.is_empty() && self.watches.is_empty()
+    }
+
+    pub fn adopt_ping(&mut self, index: u32, ping: &Ping, own_node: NodeId) {
+        self.remove_session(index);
+        if ping.mode != SessionMode::Active {
+            let relays = [ping.primary].into_iter().chain(ping.standby);
+            self.insert_session(index, relays.filter(|node| *node != own_node).collect());
+        }
+    }
+
+    pub fn insert_session(&mut self, index: u32, relays: SmallVec<[NodeId; 2]>) {
+        relays.iter().for_each(|node| *self.relay_counts.entry(*node).or_default() += 1);
+        self.sessions.insert(index, DormantSession { relays, remaining_notice_count: 0 });
+    }
+
+    pub fn remove_session(&mut self, index: u32) {
+        for node in self.sessions.remove(&index).into_iter().flat_map(|session| session.relays) {
+            *self.relay_counts.entry(node).or_default() -= 1;
+            self.relay_counts.retain(|_, count| *count > 0);
+        }
+    }
+
+    /// Returns whether the session with `index` is not active, and all relays that it names are silent.
+    pub fn has_lost_relays(&self, index: u32) -> bool {
+        self.sessions.get(&index).is_some_and(|DormantSession { relays, .. }| {
+            !relays.is_empty() && relays.iter().all(|node| self.silent_relays.contains(node))
+        })
+    }
+
+    pub fn get_next_deadline(&self) -> Option<LocalTime> {
+        self.notice_timers.get_next_deadline().into_iter().chain(self.check_at).min()
+    }
+
+    /// Call it after a stall of this process, during which any relay seems silent.
+    pub fn restart_watches(&mut self, now: LocalTime) {
+        self.check_at = self.check_at.map(|_| now + KEEP_ALIVE_INTERVAL);
+    }
+}
+
+impl Forwarder {
+    /// Call it at each sweep.
+    pub(super) fn renew_watches(&mut self, now: LocalTime) {
+        let nodes = self.dormant.relay_counts.keys().copied();
+        // A headset can name any id.
+        let nodes = nodes.filter(|node| self.snapshot.topology.nodes.contains_key(node));
+        for node in SmallVec::<[_; 8]>::from_iter(nodes) {
+            if self.worker_index == TRUNK_WORKER {
+                self.watch_relay(now, node);
+            } else {
+                self.transfers.push_back((TRUNK_WORKER, Transfer::WatchRelay(node)));
+            }
+        }
+    }
+
+    pub(super) fn watch_relay(&mut self, now: LocalTime, node: NodeId) {
+        let expires_at = now + WATCH_LEASE;
+        let watch = Watch { expires_at, steady_since: now };
+        self.dormant.watches.entry(node).or_insert(watch).expires_at = expires_at;
+        self.dormant.check_at.get_or_insert(now + SILENCE_TIMEOUT);
+        for index in self.find_watched_trunks(node) {
+            let detector = &mut self.trunks.trunks[index].detector;
+            if std::mem::replace(&mut detector.watched_until, expires_at) <= now {
+                self.trunks.queue_heartbeat(now, index);
+            }
+        }
+    }
+
+    /// Returns the trunk to `node`, or else those to its site.
+    fn find_watched_trunks(&self, node: NodeId) -> SmallVec<[usize; 4]> {
+        if let Some(index) = self.trunks.find_index(node) {
+            return [index].into_iter().collect();
+        }
+        let site = self.snapshot.topology.nodes.get(&node).map(|node| node.site);
+        let trunks = self.trunks.trunks.iter();
+        let at_site = trunks.filter(|(_, trunk)| site.is_some() && trunk.remote_site == site);
+        at_site.map(|(index, _)| index).collect()
+    }
+
+    /// Publishes each change of a watched relay's silence.
+    pub(super) fn check_watches(&mut self, now: LocalTime) {
+        let mut watches = std::mem::take(&mut self.dormant.watches);
+        let mut check_at = now + SILENCE_TIMEOUT;
+        watches.retain(|&node, watch| {
+            let trunks = self.find_watched_trunks(node).into_iter();
+            let detectors = trunks.map(|index| &self.trunks.trunks[index].detector);
+            let receiving = detectors.filter(|detector| detector.is_receiving());
+            let deadline = receiving.map(|detector| detector.last_received + SILENCE_TIMEOUT).max();
+            let deadline = deadline.filter(|deadline| now < *deadline);
+            check_at = check_at.min(deadline.unwrap_or(check_at));
+            let was_silent = self.dormant.silent_relays.contains(&node);
+            let is_kept = now < watch.expires_at;
+            let is_silent = deadline.is_none() && {
+                let steady_since = std::mem::replace(&mut watch.steady_since, now);
+                is_kept && (was_silent || now - steady_since >= MIN_STEADY_DURATION)
+            };
+            if is_silent != was_silent {
+                self.set_relay_silence(now, node, is_silent);
+                self.broadcast_transfer(Transfer::RelaySilence { node, is_silent });
+            }
+            is_kept
+        });
+        self.dormant.check_at = (!watches.is_empty()).then_some(check_at);
+        self.dormant.watches = watches;
+    }
+
+    pub(super) fn set_relay_silence(&mut self, now: LocalTime, node: NodeId, is_silent: bool) {
+        let DormantTable { sessions, silent_relays, notice_timers, requests_frames_until, .. } =
+            &mut self.dormant;
+        if !is_silent {
+            silent_relays.remove(&node);
+            return;
+        }
+        silent_relays.insert(node);
+        let is_local = |node: &&NodeId| {
+            self.snapshot
+                .topology
+                .nodes
+                .get(node)
+                .is_some_and(|relay| Some(relay.site) == self.site)
+        };
+        if is_local(&&node) && silent_relays.iter().filter(is_local).count() >= INGRESS_COUNT {
+            *requests_frames_until = now + FRAME_REQUEST_DURATION;
+            self.trunks.queue_heartbeats(now, |trunk| trunk.remote_site.is_some());
+        }
+        for (&index, session) in sessions {
+            let relays = &session.relays;
+            if relays.contains(&node) && relays.iter().all(|node| silent_relays.contains(node)) {
+                session.remaining_notice_count = MAX_NOTICE_COUNT;
+                let user = self.table.listeners[index as usize].user;
+                notice_timers
+                    .set_deadline(index, Some(compute_next_slot(now, user, NOTICE_PERIOD)));
+            }
+        }
+    }
+
+    pub(super) fn process_dormant_timers(&mut self, now: LocalTime) {
+        if self.dormant.check_at.is_some_and(|time| time <= now) {
+            self.check_watches(now);
+        }
+        while let Some(index) = self.dormant.notice_timers.pop_due(now) {
+            let has_lost_relays = self.dormant.has_lost_relays(index);
+            if let Some(session) = self.dormant.sessions.get_mut(&index)
+                && has_lost_relays
+                && session.remaining_notice_count > 0
+            {
+                let is_first = session.remaining_notice_count == MAX_NOTICE_COUNT;
+                session.remaining_notice_count -= 1;
+                self.dormant.notice_timers.set_deadline(index, Some(now + NOTICE_PERIOD));
+                // The datagram's warning is the notice.
+                let listener = (index, &mut self.table.listeners[index as usize]);
+                let size =
+                    if is_first && listener.1.remote_site.is_some() { LINE_TEST_SIZE } else { 0 };
+                let (class, record) = (TrafficClass::Signalling, Pending::KeepAlive(size));
+                self.counters.count_error(self.scheduler.push_record(now, class, listener, record));
+            }
+        }
+    }
+}

@@ -76,9 +76,9 @@ function createNodeTable(role, heading, loadColumns) {
   const computeLag = (version, lag) =>
     version !== null && lag !== null && hasOutdatedRoutes() ? store.newestVersion - version : lag;
   const rows = nodes.map(
-    ({ name, leader, site, health, software_version, applied_version, version_lag, load }) => [
+    ({ name, leader, site, room, health, software_version, applied_version, version_lag, load }) => [
       leader ? `${name} (leader)` : name,
-      site,
+      room ? `${site} (${room})` : site,
       createBadge(health, HEALTH_KINDS[health] ?? "warning"),
       ...[
         applied_version,

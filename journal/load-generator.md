@@ -38,7 +38,8 @@ machine, servers included. Every run was 99.996% to 99.998% on time.
 We expected fewer wake-ups to save much, because programming timers was 15% of the load threads' samples.
 The differences are inside the machine's noise, and a longer interval costs the product extra NACKs, so
 250 µs stays. Deferred mix ticks won two of three rounds. Huge pages for `malloc` showed no gain. What
-remains is a flat profile of cache misses and the kernel's UDP path, with no function of ours above 3%.
+remains is a flat profile of cache misses and the kernel's UDP path, with no function of ours above 3%. A later profile of
+`peak`, on a saturated host, had none above 1.2% of the headset threads, so there is still no single cost to remove.
 
 ## The limit
 

@@ -18,6 +18,7 @@ import { hasOutdatedRoutes, store, subscribeTo } from "../store.js";
 
 /**
  * @typedef {object} NodeStatus
+ * @property {string} [room]
  * @property {string} name
  * @property {string} role
  * @property {string} site

@@ -89,6 +89,11 @@ fn injects_a_flood_a_full_line_and_device_failures() {
     command.args(["--set", "network.access_points.headsets_per_access_point=4"]);
     let report = run_loadtest(command.args(["--set", "population.second_headset_percent=25"]));
     assert_eq!(report["machines"][0]["headset_count"], 20);
+    assert_eq!(
+        report["sites"][0]["late_timer_percent"],
+        report["machines"][0]["late_timer_percent"]
+    );
+    assert!(report["sites"][0]["steal_percent"].is_f64());
     assert!(report["unreachable_pair_count"].as_u64() > Some(0));
     assert!(report["timeline"][2]["played_percent"].as_f64().unwrap() < 80.0);
     assert!(report["airtime_percent"]["max"].as_f64() > Some(35.0));

@@ -9,7 +9,7 @@ use super::totals::{Totals, get_timeline_step_s};
 use crate::history::{FaultTarget, HeadsetRecord, History};
 use crate::report::{
     AirtimePercent, AudioCheck, EmergencyVoicePercent, EventReport, GroupReport, HarnessReport,
-    OnTimePercent, Report, TimelineEntry,
+    OnTimePercent, Report, SiteReport, TimelineEntry,
 };
 use crate::time::{FRAME, HarnessTime};
 
@@ -92,6 +92,7 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         },
         harness: build_harness_report(history),
         groups,
+        sites: build_sites(history, &totals),
         extra: history.extra.clone(),
         events: (0..history.events.len())
             .map(|event_index| build_event(history, &totals, event_index))
@@ -136,13 +137,34 @@ fn find_invalid_reasons(index: &HistoryIndex, report: &Report) -> Vec<String> {
     reasons
 }
 
+fn sum_by_site(history: &History, totals: &Totals) -> Vec<PairCounts> {
+    let mut by_site = vec![PairCounts::default(); history.population.site_names.len()];
+    totals.by_listener.iter().for_each(|&(site, counts)| by_site[site] += counts);
+    by_site
+}
+
+fn build_sites(history: &History, totals: &Totals) -> Vec<SiteReport> {
+    let sites = history.population.site_names.iter().zip(sum_by_site(history, totals)).enumerate();
+    sites
+        .map(|(site, (name, counts))| {
+            let machines = history.site_machines.get(site);
+            SiteReport {
+                name: name.clone(),
+                pair_count: counts.total,
+                on_time_percent: counts.compute_percent(),
+                played_percent: counts.compute_played_percent(),
+                late_timer_percent: machines.map(|machines| machines.late_timer_percent),
+                steal_percent: machines.map(|machines| machines.steal_percent),
+            }
+        })
+        .collect()
+}
+
 fn compute_on_time_percent(history: &History, totals: &Totals) -> OnTimePercent {
     let mut all = PairCounts::default();
-    let mut by_site = vec![PairCounts::default(); history.population.site_names.len()];
     let mut listener_percents = Vec::new();
-    for &(site, counts) in &totals.by_listener {
+    for &(_, counts) in &totals.by_listener {
         all += counts;
-        by_site[site] += counts;
         listener_percents
             .extend(counts.compute_percent().filter(|_| counts.total >= MIN_LISTENER_PAIR_COUNT));
     }
@@ -156,7 +178,7 @@ fn compute_on_time_percent(history: &History, totals: &Totals) -> OnTimePercent 
         on_site,
         cross_site,
         worst_group: find_worst(&totals.by_group),
-        worst_site: find_worst(&by_site),
+        worst_site: find_worst(&sum_by_site(history, totals)),
         listener_p1: listener_percents
             .get(listener_percents.len().saturating_sub(1) / 100)
             .copied(),

@@ -71,8 +71,19 @@ pub struct History {
     pub errors: Vec<String>,
     /// A bound on the difference between the clocks of any two load machines.
     pub clock_error_us: u64,
+    /// By site, in a load test.
+    #[serde(default)]
+    pub site_machines: Vec<MachineHealth>,
     /// The executor's own figures, which are copied to the report.
     pub extra: serde_json::Map<String, serde_json::Value>,
+}
+
+/// The worst figures among the machines that ran a site's headsets and relays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MachineHealth {
+    pub late_timer_percent: f64,
+    /// Of the CPUs' time, which a hypervisor withheld.
+    pub steal_percent: f64,
 }
 
 impl History {
@@ -97,6 +108,7 @@ impl History {
             timers: TimerStats::default(),
             errors: Vec::new(),
             clock_error_us: 0,
+            site_machines: Vec::new(),
             extra: serde_json::Map::new(),
         }
     }

@@ -65,6 +65,7 @@ pub struct Report {
     pub audio_check: AudioCheck,
     pub harness: HarnessReport,
     pub groups: Vec<GroupReport>,
+    pub sites: Vec<SiteReport>,
     #[serde(flatten)]
     pub extra: serde_json::Map<String, serde_json::Value>,
     pub events: Vec<EventReport>,
@@ -221,6 +222,17 @@ pub struct HarnessReport {
     pub late_timer_percent: Option<f64>,
     pub max_timer_lateness_ms: f64,
     pub clock_error_ms: f64,
+}
+
+/// The pairs of a site's listeners. The last two fields are those of `MachineHealth`.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SiteReport {
+    pub name: String,
+    pub pair_count: u64,
+    pub on_time_percent: Option<f64>,
+    pub played_percent: Option<f64>,
+    pub late_timer_percent: Option<f64>,
+    pub steal_percent: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -116,6 +116,14 @@ pub async fn coordinate_run(
             user_workers[users].fill(worker_index);
         }
     }
+    let users = population.users.iter().map(|user| user.site).zip(user_workers.iter().copied());
+    let nodes =
+        population.nodes.iter().zip(&placement.node_workers).filter(|(node, _)| {
+            node.role == quayvox_routing::Role::Relay && options.cluster.is_none()
+        });
+    let site_workers = std::collections::BTreeSet::from_iter(
+        users.chain(nodes.map(|(node, worker)| (node.site, *worker))),
+    );
     let headset_workers =
         Vec::from_iter(headsets.iter().map(|spec| user_workers[spec.agent.user_index]));
     workers.distribute_items(headsets, &headset_workers, |headsets| Request::StartHeadsets {
@@ -157,6 +165,11 @@ pub async fn coordinate_run(
     history.merge_record(record.load);
     history.relay_revisions = record.relay_revisions;
     usage_report::record_usage(&mut history, record.usage, &record.peer_traffic);
+    history.site_machines = vec![Default::default(); history.population.site_names.len()];
+    for (site, worker_index) in site_workers {
+        let health = &mut history.site_machines[site];
+        *health = record.machines[worker_index].extend_health(*health, scenario.duration_s);
+    }
     history.extra.insert("machines".into(), serde_json::to_value(record.machines)?);
     Ok(history)
 }

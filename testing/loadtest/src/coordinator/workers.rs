@@ -105,16 +105,16 @@ impl WorkerGroup {
         self.node_exits.first().map_or(Ok(()), |message| bail!("{message}"))
     }
 
-    /// Stops the headsets and servers, and returns the sum of the workers' records.
+    /// Stops the headsets and servers, and returns the sum of the workers' records, in their order.
     pub async fn finish_run(mut self) -> anyhow::Result<WorkerRecord> {
         self.broadcast_request(&Request::Finish);
-        let mut records = Vec::new();
+        let mut records = std::collections::BTreeMap::new();
         while records.len() < self.links.len() {
-            if let Some((_, Response::Finished(record))) = self.receive_response().await? {
-                records.push(*record);
+            if let Some((index, Response::Finished(record))) = self.receive_response().await? {
+                records.insert(index, *record);
             }
         }
-        let mut record: WorkerRecord = records.into_iter().sum();
+        let mut record: WorkerRecord = records.into_values().sum();
         record.load.errors.append(&mut self.node_exits);
         Ok(record)
     }

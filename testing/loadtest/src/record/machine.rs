@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use procfs::{CurrentSI, KernelStats};
+use quayvox_harness::history::MachineHealth;
 use serde::{Deserialize, Serialize};
 
 use super::WorkerRecord;
@@ -15,6 +16,7 @@ pub struct MachineRecord {
     server_count: usize,
     late_timer_percent: f64,
     steal_time_s: f64,
+    cpu_count: usize,
 }
 
 impl MachineRecord {
@@ -32,6 +34,16 @@ impl MachineRecord {
             server_count: record.usage.len(),
             late_timer_percent: 100.0 * timers.late_count as f64 / timers.timer_count.max(1) as f64,
             steal_time_s,
+            cpu_count: KernelStats::current().map_or(1, |statistics| statistics.cpu_time.len()),
+        }
+    }
+
+    /// Returns the worse of each figure of `health` and of this machine.
+    pub fn extend_health(&self, health: MachineHealth, duration_s: f64) -> MachineHealth {
+        let steal_percent = 100.0 * self.steal_time_s / duration_s / self.cpu_count as f64;
+        MachineHealth {
+            late_timer_percent: health.late_timer_percent.max(self.late_timer_percent),
+            steal_percent: health.steal_percent.max(steal_percent),
         }
     }
 }

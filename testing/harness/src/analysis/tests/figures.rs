@@ -34,6 +34,8 @@ fn applies_deadline_of_site_relation_with_device_delay() {
         [on_time.on_site, on_time.cross_site, on_time.worst_site],
         [90.0, 85.0, 85.0].map(Some)
     );
+    let sites = report.sites.iter().map(|site| (site.on_time_percent, site.played_percent));
+    assert_eq!(Vec::from_iter(sites), [90.0, 85.0].map(|percent| (Some(percent), Some(100.0))));
     assert_eq!(
         [on_time.first_frame, on_time.last_frame, on_time.listener_p1],
         [Some(0.0), Some(100.0), None]

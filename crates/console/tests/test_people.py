@@ -1,4 +1,4 @@
-"""The staff list, and a roster that ends a shift."""
+"""The staff list, a roster that ends a shift, and a board with most staff off shift."""
 
 from console_page import Console, Crew
 from local_cluster import Cluster, Headset, wait_until
@@ -56,3 +56,21 @@ def test_roster_ends_the_previous_shift(console: Console, cluster: Cluster, crew
     console.expect_change("Apply roster")
     members = cluster.run_ctl("channel", "show", crew.channel)["members"]
     assert [member["name"] for member in members] == [crew.listener]
+
+
+def test_large_board_opens_on_the_channels_in_use(
+    console: Console, cluster: Cluster, crew: Crew, talker: Headset
+) -> None:
+    names = [f"0 idle {crew.suffix} {index}" for index in range(101)]
+    cluster.apply_operations(*({"op": "add_channel", "name": name} for name in names))
+    try:
+        expect(console.find_region(names[0])).to_be_visible()
+        console.search_board("")
+        expect(console.find_region(crew.channel)).to_be_visible()
+        expect(console.find_region(names[0])).to_have_count(0)
+        cluster.run_ctl("join", crew.talker, names[1])
+        expect(console.find_region(names[1])).to_be_visible()
+        console.page.get_by_label("Show channels with nobody online").check()
+        expect(console.find_region(names[0])).to_be_visible()
+    finally:
+        cluster.apply_operations(*({"op": "remove_channel", "channel": name} for name in names))

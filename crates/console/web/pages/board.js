@@ -3,11 +3,20 @@
 import { canChange } from "../api.js";
 import { Card } from "../board/card.js";
 import { showChannelDialog, showUserDialog } from "../board/editors.js";
+import { listMembersAtRisk } from "../board/risk.js";
 import { getMembershipKey, Selection } from "../board/selection.js";
 import { StateFilter } from "../board/state_filter.js";
-import { createButton, createElement, createRow, moveFocus } from "../dom.js";
+import { createButton, createCheckbox, createElement, createRow, moveFocus } from "../dom.js";
 import { LiveList } from "../live_list.js";
-import { foldCase, hasExactName, hasNumber, store, subscribeTo, unassigned } from "../store.js";
+import {
+  countOnlineMembers,
+  foldCase,
+  hasExactName,
+  hasNumber,
+  store,
+  subscribeTo,
+  unassigned,
+} from "../store.js";
 
 /** @typedef {import("../board/card.js").Group} Group */
 
@@ -15,6 +24,8 @@ import { foldCase, hasExactName, hasNumber, store, subscribeTo, unassigned } fro
 const CARD_PAGE_SIZE = 12;
 /** Hundreds of tiles are too many to render for each presence update. */
 const TILE_INTERVAL_MS = 200;
+/** A board with more channels opens on those that are in use. */
+const MAX_UNFILTERED_CHANNEL_COUNT = 100;
 
 // The filters keep their values while another page is open.
 const search = createElement("input", {
@@ -24,6 +35,17 @@ const search = createElement("input", {
 });
 const siteFilter = createElement("select", { ariaLabel: "Site" });
 const stateFilter = new StateFilter();
+const idleFilter = createCheckbox("Show channels with nobody online", "idle");
+
+/** A search, and a state other than Everyone, look in every channel. */
+const canHideIdleChannels = () =>
+  store.channels.size > MAX_UNFILTERED_CHANNEL_COUNT &&
+  store.presence.size > 0 &&
+  !search.value &&
+  !stateFilter.isActive;
+
+/** @type {(channel: import("../store.js").Channel) => boolean} A crew that is wholly lost is not idle. */
+const isIdle = (channel) => !countOnlineMembers(channel) && !listMembersAtRisk(channel).length;
 
 /** @param {string} text */
 export function showOnBoard(text) {
@@ -52,7 +74,9 @@ function matchChannel(channel, text = foldCase(search.value), siteId = siteFilte
 function findGroups(limit) {
   const [text, siteId] = [foldCase(search.value), siteFilter.value];
   const groups = [];
+  const hidesIdleChannels = canHideIdleChannels() && !idleFilter.querySelector("input")?.checked;
   for (const channel of [...store.sortedChannels, unassigned]) {
+    if (hidesIdleChannels && isIdle(channel)) continue;
     const { isMatch, includesUser } = matchChannel(channel, text, siteId);
     const users = [...channel.members].filter(
       (user) => includesUser(user) && stateFilter.includesUser(user, channel),
@@ -103,6 +127,7 @@ export function createBoardPage(signal) {
 
   function renderCards() {
     const { isTransient } = stateFilter;
+    idleFilter.hidden = !canHideIdleChannels();
     const groups = findGroups(isTransient ? Infinity : cardLimit);
     if (isTransient)
       tiles.renderItems(
@@ -186,7 +211,7 @@ export function createBoardPage(signal) {
       canChange() && createButton("Add user", () => showUserDialog()),
       canChange() && createButton("Add channel", () => showChannelDialog()),
     ),
-    createRow(stateFilter.element),
+    createRow(stateFilter.element, idleFilter),
   );
   filters.oninput = () => {
     scroller.scrollTop = 0;
@@ -204,7 +229,11 @@ export function createBoardPage(signal) {
   signal.addEventListener("abort", () => clearInterval(tileTimer));
   // Counting visits every user, so it follows the status, which comes once a second.
   subscribeTo("status", renderCounts, signal);
-  subscribeTo("status", () => cards.renderRows(), signal);
+  subscribeTo(
+    "status",
+    () => (canHideIdleChannels() || !idleFilter.hidden ? renderCards() : cards.renderRows()),
+    signal,
+  );
   renderRoutes();
   renderCounts();
   // The toolbar has its own area of the frame, at the bottom edge.

@@ -8,6 +8,8 @@
 
 **Fix.** From rules version 3, the inverse keeps the largest earlier patch, and removes only the other channels.
 
-**Cost and limits.** The undo of a merge of two patches still builds the smaller one again, because no operation splits a patch. Keeping a link that one change removes and adds would alter how relays apply a delta, and those of 0.2.0 would reject its hash.
+From rules version 4, `remove_patch` can take `companions` along, so the undo of a merge splits the patch and keeps the links of both parts.
 
-**Tests.** `the_undo_of_a_patch_extension_keeps_the_earlier_links` in `crates/control/src/state/tests.rs`, which also shows the cut under the earlier rules. The remainder is the expected failure `the_undo_of_a_merge_keeps_the_links_of_both_patches`.
+**Cost and limits.** Keeping a link that one change removes and adds would need no new field, but would alter how relays apply an existing delta. A merge that was made during a rolling upgrade keeps its earlier inverse.
+
+**Tests.** `the_undo_of_a_patch_extension_keeps_the_earlier_links` and `the_undo_of_a_merge_keeps_the_links_of_both_patches` in `crates/control/src/state/tests.rs`, which also show the cut under the earlier rules.

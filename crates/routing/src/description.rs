@@ -92,7 +92,10 @@ pub fn describe_operation(operation: &Operation) -> String {
         O::SignIn(SignIn { device, user }) => format!("sign in {user} on {device}"),
         O::SignOut(SignOut { device }) => format!("sign out the holder of {device}"),
         O::AddPatch(AddPatch { channels }) => format!("patch {}", channels.join(" with ")),
-        O::RemovePatch(RemovePatch { channel }) => format!("remove {channel} from its patch"),
+        O::RemovePatch(RemovePatch { channel, companions }) => match &companions[..] {
+            [] => format!("remove {channel} from its patch"),
+            _ => format!("split {channel} with {} from their patch", companions.join(" with ")),
+        },
         O::StartCall(StartCall { caller, callee }) => {
             format!("start a call from {caller} to {callee}")
         }

@@ -223,6 +223,9 @@ define_operations! { public {
     /// Takes the channel out of its patch. Two or more remaining channels stay patched.
     RemovePatch = 53 {
         #[prost(string, tag = 1)] pub channel: String,
+        /// Other channels of the patch that leave it too, and stay patched with `channel`.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        #[prost(string, repeated, tag = 2)] pub companions: Vec<String>,
     }
 } internal {
     /// Also signs out the device's previous holder, and the user's previous device.

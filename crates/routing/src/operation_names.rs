@@ -69,7 +69,13 @@ macro_rules! visit_names {
             O::UpdateChannel(UpdateChannel { channel, name, site, .. }) => {
                 (Channel, Some(channel), name.into(), site.into(), [None, None])
             }
-            O::RemoveChannel(RemoveChannel { channel }) | O::RemovePatch(RemovePatch { channel }) => {
+            O::RemovePatch(RemovePatch { channel, companions }) => {
+                for channel in std::iter::once(channel).chain(companions) {
+                    $visit(Channel, NameUse::Reference, channel);
+                }
+                return;
+            }
+            O::RemoveChannel(RemoveChannel { channel }) => {
                 (Channel, Some(channel), None, None, [None, None])
             }
             O::Join(Join { user, channel, .. }) | O::Leave(Leave { user, channel }) => {

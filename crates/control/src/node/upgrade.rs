@@ -67,4 +67,5 @@ fn is_new_change(command: &ChangeCommand) -> bool {
 
 fn is_new_operation(operation: &Operation) -> bool {
     matches!(operation, Operation::SetNodeRoom(_))
+        || matches!(operation, Operation::RemovePatch(removal) if !removal.companions.is_empty())
 }

@@ -37,7 +37,7 @@ impl InverseParts {
         let mut builder = InverseBuilder { before, after, user: None, phases: Default::default() };
         for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
             builder.revert_channel(*id);
-            builder.revert_patch(*id, request.has_rule(Rule::PatchInverses));
+            builder.revert_patch(*id, request);
         }
         for id in &applied.affected.users {
             builder.user = Some(*id);
@@ -149,9 +149,9 @@ impl InverseBuilder<'_> {
         }
     }
 
-    /// Reduces each patch that differs to the largest earlier one in it, because a new link cuts the
-    /// bursts that cross it. Then builds the earlier ones again. A patch is handled at its first channel.
-    fn revert_patch(&mut self, id: ChannelId, keeps_links: bool) {
+    /// Splits each patch that differs into the earlier ones in it, because a new link cuts the bursts
+    /// that cross it. Then completes the earlier ones. A patch is handled at its first channel.
+    fn revert_patch(&mut self, id: ChannelId, request: &Request) {
         let (before, after) = (self.before, self.after);
         let collect_links = |side: &Snapshot, id: ChannelId| {
             let links = side.channels.get(&id).into_iter().flat_map(|channel| &channel.patches);
@@ -161,18 +161,30 @@ impl InverseBuilder<'_> {
         let is_first = |others: &[ChannelId]| old != new && others.first() > Some(&id);
         if is_first(&new) && !new.iter().all(|other| old.contains(other)) {
             let members = Vec::from_iter([id].into_iter().chain(new.iter().copied()));
-            let mut kept = vec![id];
-            for &member in members.iter().filter(|_| keeps_links) {
-                let mut group = collect_links(before, member);
-                group.retain(|other| members.contains(other));
-                group.push(member);
-                if group.len() > kept.len() {
-                    kept = group;
+            let collect_companions = |member: ChannelId| {
+                let mut companions = collect_links(before, member);
+                companions.retain(|other| members.contains(other));
+                companions
+            };
+            let mut handled = vec![id];
+            for &member in members.iter().filter(|_| request.has_rule(Rule::PatchInverses)) {
+                let group = [collect_companions(member), vec![member]].concat();
+                if group.len() > handled.len() {
+                    handled = group;
                 }
             }
-            for other in members.iter().filter(|member| !kept.contains(member)) {
-                let channel = after.channels[other].name.to_string();
-                self.push(Phase::Unpatch, RemovePatch { channel });
+            let get_name = |id: &ChannelId| after.channels[id].name.to_string();
+            for member in &members {
+                if !handled.contains(member) {
+                    let mut others = collect_companions(*member);
+                    others.retain(|_| request.has_rule(Rule::PatchSplits));
+                    let companions = others.iter().map(get_name).collect();
+                    self.push(
+                        Phase::Unpatch,
+                        RemovePatch { channel: get_name(member), companions },
+                    );
+                    handled.extend(others);
+                }
             }
         }
         if is_first(&old) {

@@ -190,7 +190,7 @@ fn a_site_limit_covers_devices_and_patches_but_not_their_side_effects() {
     for (operation, is_allowed) in [
         (patch("Gang S"), false),
         (patch("Yard"), true),
-        (RemovePatch { channel: "Yard".into() }.into(), true),
+        (RemovePatch { channel: "Yard".into(), companions: Vec::new() }.into(), true),
         (SignOut { device: "unit 2".into() }.into(), false),
         (SignOut { device: "unit 1".into() }.into(), true),
         (Operation::from(AddDevice { label: "unit 3".into(), site: None }), false),

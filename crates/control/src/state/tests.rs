@@ -280,7 +280,7 @@ fn draw_change(rng: &mut SmallRng) -> Change {
             }
             .into(),
             14 | 15 => AddPatch { channels: vec![from, to] }.into(),
-            16 => RemovePatch { channel: from }.into(),
+            16 => RemovePatch { channel: from, companions: Vec::new() }.into(),
             17 | 18 => AddUser { name: user, number: Some(from), ..Default::default() }.into(),
             19 => {
                 let user = quayvox_routing::qualify_name(&user, &from);
@@ -369,10 +369,10 @@ fn the_undo_of_a_patch_extension_keeps_the_earlier_links() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn the_undo_of_a_merge_keeps_the_links_of_both_patches() {
     let patches = [["a", "b"], ["c", "d"], ["b", "c"]];
-    assert!(check_undo_keeps_links(&patches, 3), "known issue: one patch is built anew");
+    assert!(check_undo_keeps_links(&patches, 4));
+    assert!(!check_undo_keeps_links(&patches, 3));
 }
 
 #[test]

@@ -29,7 +29,7 @@ fn a_patch_is_announced_cuts_no_burst_and_ends_with_no_alarm() {
     assert_eq!(testbed.clients[2].iter_played().count(), 0);
     assert_eq!(testbed.find_listeners(TALKER), [LISTENER, 2]);
     testbed.press_talk(TALKER);
-    testbed.apply_change([RemovePatch { channel: "crew".into() }.into()]);
+    testbed.apply_change([RemovePatch { channel: "crew".into(), companions: Vec::new() }.into()]);
     testbed.finish_burst(3000);
     assert_eq!(testbed.find_listeners(TALKER), [LISTENER]);
     assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
@@ -103,7 +103,7 @@ fn a_patch_that_loses_one_of_three_channels_is_announced_as_continuing() {
     let channels = ["crew", "crane", "yard"].map(String::from).into();
     testbed.apply_change([Operation::add_channel("yard"), AddPatch { channels }.into()]);
     testbed.clear_events();
-    testbed.apply_change([RemovePatch { channel: "crew".into() }.into()]);
+    testbed.apply_change([RemovePatch { channel: "crew".into(), companions: Vec::new() }.into()]);
     let counts = [TALKER, 2].map(|index| {
         [Cue::Patched, Cue::Unpatched].map(|cue| testbed.clients[index].find_cue_times(cue).len())
     });

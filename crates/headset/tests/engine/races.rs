@@ -173,7 +173,7 @@ fn a_press_that_precedes_a_patch_or_its_removal_reaches_only_its_own_channel() {
     testbed.apply_change([Operation::move_user("user-2", "crew", "crane")]);
     let operations: [Operation; 2] = [
         AddPatch { channels: vec!["crew".into(), "crane".into()] }.into(),
-        RemovePatch { channel: "crew".into() }.into(),
+        RemovePatch { channel: "crew".into(), companions: Vec::new() }.into(),
     ];
     for operation in operations {
         let pressed_at = testbed.now;

@@ -29,7 +29,7 @@ fn only_bursts_that_began_under_a_patch_reach_its_present_members() {
     cluster.send_frames(3, 1);
     assert_eq!(cluster.take_frame_counts(), [1, 3, 3, 2]);
     let patched = cluster.headsets[0].create_stamp();
-    cluster.commit_operation(RemovePatch { channel: "b".into() });
+    cluster.commit_operation(RemovePatch { channel: "b".into(), companions: Vec::new() });
     cluster.send_frame(0, patched);
     assert_eq!(cluster.take_frame_counts(), [0, 1, 0, 0]);
 }

@@ -98,6 +98,8 @@ pub enum OperationError {
     PatchSize(usize),
     #[error("channel {0:?} is in no patch")]
     NotPatched(String),
+    #[error("channel {channel:?} is not patched with {companion:?}")]
+    NotPatchedWith { channel: String, companion: String },
 }
 
 type EditResult<T = ()> = Result<T, OperationError>;
@@ -151,7 +153,7 @@ impl Snapshot {
             Operation::SignIn(operation) => self.sign_in_user(operation),
             Operation::SignOut(operation) => self.sign_out_device(&operation.device),
             Operation::AddPatch(operation) => self.add_patch(&operation.channels),
-            Operation::RemovePatch(operation) => self.remove_patch(&operation.channel),
+            Operation::RemovePatch(operation) => self.remove_patch(operation),
             Operation::StartCall(operation) => self.start_call(operation),
             Operation::AnswerCall(operation) => self.answer_call(&operation.user),
             Operation::EndCall(operation) => self.end_named_call(&operation.user),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
+use crate::operation::RemovePatch;
 
 impl Snapshot {
     /// An existing link keeps its `since`, so that the bursts which cross it continue.
@@ -31,29 +32,44 @@ impl Snapshot {
         Ok(())
     }
 
-    pub(super) fn remove_patch(&mut self, name: &str) -> EditResult {
-        let id = self.resolve_channel(name)?;
-        if self.channels[&id].patches.is_empty() {
-            return Err(OperationError::NotPatched(name.into()));
+    pub(super) fn remove_patch(&mut self, operation: &RemovePatch) -> EditResult {
+        let id = self.resolve_channel(&operation.channel)?;
+        let links = &self.channels[&id].patches;
+        if links.is_empty() {
+            return Err(OperationError::NotPatched(operation.channel.clone()));
         }
-        self.unlink_channel(id);
+        let mut group = BTreeSet::from([id]);
+        for name in &operation.companions {
+            let companion = self.resolve_channel(name)?;
+            if !links.iter().any(|link| link.channel == companion) {
+                let (channel, companion) = (operation.channel.clone(), name.clone());
+                return Err(OperationError::NotPatchedWith { channel, companion });
+            }
+            group.insert(companion);
+        }
+        self.split_patch(id, &group);
         Ok(())
     }
 
     pub(super) fn unlink_channel(&mut self, id: ChannelId) {
+        self.split_patch(id, &BTreeSet::from([id]));
+    }
+
+    /// Removes the links between `group`, which includes `id`, and the rest of the patch of `id`.
+    fn split_patch(&mut self, id: ChannelId, group: &BTreeSet<ChannelId>) {
         let channel = self.channels[&id].clone();
-        if channel.patches.is_empty() {
+        if channel.patches.iter().all(|link| group.contains(&link.channel)) {
             return;
         }
         // Each member loses a right, and a headset stores its view only when its user changes.
         for user in Vec::from_iter(self.iter_audience(&channel)) {
             self.edit_user_status(user);
         }
-        self.patched_channels.remove(&id);
-        for link in std::mem::take(&mut self.edit_slice(id).patches) {
-            self.edit_slice(link.channel).patches.retain(|link| link.channel != id);
-            if channel.patches.len() == 1 {
-                self.patched_channels.remove(&link.channel);
+        for member in channel.patches.iter().map(|link| link.channel).chain([id]) {
+            let links = &mut self.edit_slice(member).patches;
+            links.retain(|link| group.contains(&link.channel) == group.contains(&member));
+            if links.is_empty() {
+                self.patched_channels.remove(&member);
             }
         }
     }

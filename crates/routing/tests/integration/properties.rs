@@ -37,7 +37,8 @@ pub fn generate_operation() -> impl Strategy<Value = Operation> {
             24..32 => Operation::move_user(&user, &home, &channel),
             32..36 => Operation::mute_user(&channel),
             36..39 => AddPatch { channels: vec![home, channel] }.into(),
-            39..42 => RemovePatch { channel }.into(),
+            39..41 => RemovePatch { channel, companions: Vec::new() }.into(),
+            41 => RemovePatch { channel, companions: vec![home] }.into(),
             42..44 => AddDevice { label: device, site: None }.into(),
             44..47 => SignIn { device, user: channel }.into(),
             47 => SignOut { device }.into(),
@@ -153,7 +154,7 @@ fn generate_speaker_change() -> impl Strategy<Value = Vec<Operation>> {
             7..9 => vec![Operation::mute_user(&user)],
             9..12 => vec![Operation::unmute_user(&user)],
             12 => vec![AddPatch { channels: vec!["0".into(), "1".into()] }.into()],
-            _ => vec![RemovePatch { channel }.into()],
+            _ => vec![RemovePatch { channel, companions: Vec::new() }.into()],
         }
     })
 }

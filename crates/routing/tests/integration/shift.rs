@@ -81,7 +81,7 @@ fn a_burst_crosses_only_the_links_under_which_it_began() {
     let bursts = [unpatched, with_b, port.start_burst("a")];
     assert_eq!(bursts.map(|route| port.list_listeners(&route)), ["", "b", "b,c"]);
 
-    port.apply(RemovePatch { channel: "B".into() });
+    port.apply(RemovePatch { channel: "B".into(), companions: Vec::new() });
     assert_eq!(bursts.map(|route| port.list_listeners(&route)), ["", "", "c"]);
     port.apply(patch_channels(["A", "B"]));
     assert_eq!(bursts.map(|route| port.list_listeners(&route)), ["", "", "c"]);

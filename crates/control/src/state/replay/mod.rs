@@ -59,6 +59,8 @@ pub(crate) enum Rule {
     ListedRights,
     /// Schedules of equal due time keep their order, and a plain run displaces no unresolved one.
     ScheduleOrder,
+    /// The inverse of a merge of patches keeps the links of each.
+    PatchSplits,
 }
 
 impl Rule {
@@ -66,6 +68,7 @@ impl Rule {
         use Rule::*;
         match self {
             DurableRevocations => 1,
+            PatchSplits => 4,
             Origins | AccountVersions | SessionDigests | ScheduleOwnership => 2,
             CurrentCommands | LoggedSites | CancellationRecords | ExemptSizing | PatchInverses
             | ExactSiteLimits | AuditMarks | ExplicitRoleChanges | ListedRights | ScheduleOrder => {

@@ -27,7 +27,7 @@ pub enum PatchCommand {
 pub async fn run_command(command: PatchCommand, context: &Context) -> anyhow::Result<()> {
     let operation: Operation = match command {
         PatchCommand::Add { channels } => AddPatch { channels }.into(),
-        PatchCommand::Remove { channel } => RemovePatch { channel }.into(),
+        PatchCommand::Remove { channel } => RemovePatch { channel, companions: Vec::new() }.into(),
         PatchCommand::List(options) => {
             let format_text = |patches: &Vec<Patch>| {
                 format_table(["CHANNELS"], patches.iter().map(|patch| [patch.channels.join(", ")]))

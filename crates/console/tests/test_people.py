@@ -35,6 +35,8 @@ def test_sync_needs_confirmation_for_a_leaver_who_is_online(
     users = cluster.run_ctl("user", "list", f"--search={crew.suffix}")
     actual = [(user["name"], user["site"], user["has_badge"]) for user in users]
     assert actual == [(crew.listener, "site-1", False), (new_name, "site-1", True)]
+    # Another test searches the board for markup.
+    cluster.run_ctl("user", "remove", new_name)
     assert f"badge{crew.suffix}" not in console.page.evaluate("JSON.stringify(sessionStorage)")
 
 

@@ -68,6 +68,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [One repair controller for shared Wi-Fi](repair-controller.md)
 - [The causes behind the repair controller's misses](repair-corrections.md)
 - [Long lines and short outages](little-slack.md)
+- [Slow sound devices, and parts of late frames](slow-devices.md)
 - [Finding the capacity of a line between sites](line-capacity.md)
 - [Clock offset between the ends of a link](link-clock.md)
 - [Two links](two-links.md)

@@ -214,7 +214,7 @@ SUITES = {
     "sweep+network.wifi.loss_percent=0.5": Suite(limit_on_time(99.99, "all")),
     "bursty-wifi": Suite(
         [
-            *limit_on_time(93.3, "on_site"),
+            *limit_on_time(93.9, "on_site"),
             limit_field("failover_count", "at most", 10),
             limit_field("roam_recovery_ms.p95", "at most", 100),
         ]

@@ -1,4 +1,4 @@
-//! Opus encoding, decoding and concealment of 20 ms mono frames.
+//! Opus encoding of 20 ms mono frames.
 
 use std::time::Duration;
 
@@ -51,17 +51,22 @@ impl Payload {
     }
 }
 
-/// The Opus layer. Talkers and listeners must agree on it, because it sets the lookahead.
+/// The Opus layer, which sets the lookahead. Each payload names its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum CodecMode {
     #[default]
     Silk,
-    /// Saves 4 ms of lookahead. Off because speech quality is lower at the same bitrate; use it
-    /// with a higher bitrate where devices take most of the delay budget. See `journal/codec.md`.
+    /// Saves 4 ms of lookahead, and needs a third more bytes for nearly the same quality. A talker
+    /// uses it while time is short. See `journal/slow-devices.md`.
     Celt,
 }
 
 impl CodecMode {
+    /// Reads the table-of-contents byte (RFC 6716, section 3.1), whose configurations from 16 are CELT.
+    pub fn from_payload(payload: &[u8]) -> Self {
+        if payload.first().is_some_and(|byte| byte >> 3 >= 16) { Self::Celt } else { Self::Silk }
+    }
+
     /// Returns the number of samples by which decoded audio lags the encoder's input.
     pub const fn get_lookahead_sample_count(self) -> usize {
         match self {
@@ -89,9 +94,19 @@ pub struct EncoderConfig {
     pub fec_loss_percent: u8,
 }
 
+impl From<CodecMode> for EncoderConfig {
+    fn from(mode: CodecMode) -> Self {
+        let bits_per_second = match mode {
+            CodecMode::Silk => 24_000,
+            CodecMode::Celt => 32_000,
+        };
+        Self { mode, bits_per_second, complexity: 5, fec_loss_percent: 0 }
+    }
+}
+
 impl Default for EncoderConfig {
     fn default() -> Self {
-        Self { mode: CodecMode::Silk, bits_per_second: 24_000, complexity: 5, fec_loss_percent: 0 }
+        CodecMode::default().into()
     }
 }
 
@@ -125,43 +140,5 @@ impl Encoder {
     /// the previous burst reaches the new one's channel.
     pub fn reset_state(&mut self) -> Result<(), CodecError> {
         Ok(self.0.reset()?)
-    }
-}
-
-pub struct Decoder(opusic_c::Decoder);
-
-impl Decoder {
-    pub fn new() -> Result<Self, CodecError> {
-        Ok(Self(opusic_c::Decoder::new(Channels::Mono, SampleRate::Hz48000)?))
-    }
-
-    /// Decodes `payload`, or conceals a lost frame if `payload` is empty.
-    pub fn decode_frame(
-        &mut self,
-        payload: &[u8],
-        output: &mut FrameSamples,
-    ) -> Result<(), CodecError> {
-        check_sample_count(self.0.decode_float_to_slice(payload, output, false)?)
-    }
-
-    /// Decodes a lost frame from the in-band FEC of the frame after it.
-    pub fn decode_fec(
-        &mut self,
-        next_payload: &[u8],
-        output: &mut FrameSamples,
-    ) -> Result<(), CodecError> {
-        check_sample_count(self.0.decode_float_to_slice(next_payload, output, true)?)
-    }
-
-    pub fn reset_state(&mut self) -> Result<(), CodecError> {
-        Ok(self.0.reset()?)
-    }
-}
-
-fn check_sample_count(sample_count: usize) -> Result<(), CodecError> {
-    if sample_count == FRAME_SAMPLE_COUNT {
-        Ok(())
-    } else {
-        Err(CodecError::SampleCount(sample_count))
     }
 }

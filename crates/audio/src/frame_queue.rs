@@ -1,8 +1,9 @@
 //! One stream's received frames, released in sequence order and at most once.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use crate::{AudioTime, Payload};
+use crate::{AudioTime, CodecMode, Payload};
 
 /// Twice the frames of the longest delay, 300 ms.
 const MAX_QUEUED_FRAMES: usize = 32;
@@ -20,6 +21,12 @@ pub struct Frame<T> {
     pub starts_burst: bool,
     pub ends_burst: bool,
     pub payload: Payload,
+}
+
+impl<T> Frame<T> {
+    pub(crate) fn get_pipeline_delay(&self) -> Duration {
+        CodecMode::from_payload(self.payload.as_bytes()).get_pipeline_delay()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

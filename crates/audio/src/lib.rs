@@ -6,6 +6,7 @@
 
 mod codec;
 mod cue;
+mod decoder;
 mod drift;
 #[cfg(feature = "echo-cancellation")]
 mod echo_canceller;
@@ -23,10 +24,9 @@ mod synthesizer;
 mod time;
 mod voice_detector;
 
-pub use codec::{
-    CodecError, CodecMode, Decoder, Encoder, EncoderConfig, MAX_ENCODED_FRAME_SIZE, Payload,
-};
+pub use codec::{CodecError, CodecMode, Encoder, EncoderConfig, MAX_ENCODED_FRAME_SIZE, Payload};
 pub use cue::{Cue, CuePlayer};
+pub use decoder::Decoder;
 #[cfg(feature = "echo-cancellation")]
 pub use echo_canceller::EchoCanceller;
 pub use echo_filter::EchoFilter;

@@ -11,12 +11,17 @@ use std::time::Duration;
 use crate::drift::compute_frame_length;
 use crate::frame_queue::FrameQueue;
 use crate::synthesizer::Synthesizer;
-use crate::{AudioTime, CodecMode, FRAME_DURATION, FRAME_SAMPLE_COUNT, Frame, InsertOutcome};
+use crate::{
+    AudioTime, FRAME_DURATION, FRAME_SAMPLE_COUNT, Frame, InsertOutcome, SAMPLE_RATE,
+    convert_samples_to_duration,
+};
 
 /// A frame that is due within 3 ms of the previous segment's end follows it without a gap.
 const JOIN_TOLERANCE_SAMPLES: f64 = 144.0;
 /// A block that starts within 250 µs of the previous block's end continues it sample by sample.
 const CLOCK_TOLERANCE_SAMPLES: f64 = 12.0;
+/// A frame with under 1 ms left is dropped.
+const MAX_SKIPPED_SAMPLES: f64 = 912.0;
 const MAX_CONCEALED_RUN: u8 = 5;
 /// How fast a lowered limit takes effect within a burst: about one frame in six is dropped, or more
 /// while the excess is over 64 ms.
@@ -27,17 +32,11 @@ const LIMIT_DECREASE_PER_FRAME: Duration = Duration::from_millis(4);
 pub struct DelayTarget {
     /// The delay that playout steers to; at most `limit`.
     pub target: Duration,
-    /// A frame that cannot play within this delay is dropped, unless `grace` covers the excess.
+    /// A frame that cannot start within this delay plays without its overdue samples, so that the
+    /// following frames keep their schedule.
     pub limit: Duration,
-    /// A frame that misses `limit` by at most this still plays. If it misses by over 3 ms, its
-    /// overdue samples are skipped, so that the following frames keep their schedule.
-    pub grace: Duration,
-}
-
-impl DelayTarget {
-    fn get_grace_samples(self) -> f64 {
-        self.grace.as_secs_f64() * f64::from(crate::SAMPLE_RATE)
-    }
+    /// A frame that misses `limit` by at most this still plays whole.
+    pub tolerance: Duration,
 }
 
 /// One block of output.
@@ -54,8 +53,10 @@ pub struct PlayedFrame<T> {
     pub tag: T,
     pub sequence: u32,
     pub capture_time: AudioTime,
-    /// When the sample captured at `capture_time` leaves the mixer, pipeline delay included.
+    /// When the frame's first played sample leaves the mixer, pipeline delay included.
     pub play_time: AudioTime,
+    /// The overdue start of the frame, which does not play. Zero for a whole frame.
+    pub skipped_duration: Duration,
 }
 
 /// What one call to [`Playout::render`] did besides playing frames.
@@ -80,7 +81,6 @@ struct Segment<T> {
 
 /// The jitter buffer and decoder of one stream of one talker. `T` is the caller's frame stamp.
 pub struct Playout<T> {
-    pipeline_delay: Duration,
     queue: FrameQueue<T>,
     segment: Option<Segment<T>>,
     previous_block: Block,
@@ -90,19 +90,13 @@ pub struct Playout<T> {
 
 impl<T: Copy> Playout<T> {
     /// Allocates nothing. Frames at or before `high_water_mark` never play.
-    pub fn new(codec_mode: CodecMode, high_water_mark: Option<u32>) -> Self {
+    pub fn new(high_water_mark: Option<u32>) -> Self {
         Self {
-            pipeline_delay: codec_mode.get_pipeline_delay(),
             queue: FrameQueue::new(high_water_mark),
             segment: None,
             previous_block: Block { start_time: AudioTime::default(), sample_count: 0 },
             synthesizer: None,
         }
-    }
-
-    /// Returns the time by which a frame's `play_time` follows its position in a block.
-    pub fn get_pipeline_delay(&self) -> Duration {
-        self.pipeline_delay
     }
 
     pub fn insert_frame(&mut self, frame: Frame<T>) -> InsertOutcome {
@@ -111,8 +105,8 @@ impl<T: Copy> Playout<T> {
 
     /// Discards the frames that would expire if they started at `time`.
     pub fn discard_expired_frames(&mut self, time: AudioTime) {
-        let play_time = time + self.pipeline_delay;
-        while self.queue.frames.front().is_some_and(|frame| frame.expiry_time < play_time) {
+        let is_expired = |frame: &Frame<T>| frame.expiry_time < time + frame.get_pipeline_delay();
+        while self.queue.frames.front().is_some_and(is_expired) {
             self.queue.pop_frame();
         }
     }
@@ -229,7 +223,8 @@ impl<T: Copy> Playout<T> {
 
     /// Returns the offset from `origin` at which `frame` must start to play with `delay`.
     fn convert_delay_to_offset(&self, frame: &Frame<T>, delay: Duration, origin: AudioTime) -> f64 {
-        (frame.capture_time + delay.saturating_sub(self.pipeline_delay)).get_sample_offset(origin)
+        (frame.capture_time + delay.saturating_sub(frame.get_pipeline_delay()))
+            .get_sample_offset(origin)
     }
 
     /// Returns the offset from `origin` at which `frame`, the first in the queue, is due.
@@ -266,22 +261,36 @@ impl<T: Copy> Playout<T> {
         loop {
             let frame = self.queue.frames.front()?;
             let start = self.compute_start_offset(frame, delay, origin).max(cursor);
-            let tolerance = if self.is_segment_end(start) { JOIN_TOLERANCE_SAMPLES } else { 0.0 };
-            // While the limit falls, the grace would cut every frame, which is audible as a buzz.
-            let is_limit_falling = self.get_limit(delay) > delay.limit;
-            let tolerance =
-                if is_limit_falling { tolerance } else { tolerance.max(delay.get_grace_samples()) };
+            // While the limit falls, every frame would be cut, which is audible as a buzz.
+            let tolerance = if self.get_limit(delay) > delay.limit {
+                self.get_tolerance_samples(start, Duration::ZERO)
+            } else {
+                self.get_tolerance_samples(start, delay.tolerance).max(MAX_SKIPPED_SAMPLES)
+            };
             if !self.queue.is_first_frame_overtaken()
-                && origin.add_samples(start) + self.pipeline_delay <= frame.expiry_time
+                && origin.add_samples(start) + frame.get_pipeline_delay() <= frame.expiry_time
                 && start
                     <= self.convert_delay_to_offset(frame, self.get_limit(delay), origin)
                         + tolerance
             {
                 return gate(&frame.tag).then_some(start);
             }
-            self.queue.pop_frame();
+            // The next frame is predicted from this one.
+            if let Some(frame) = self.queue.pop_frame()
+                && let Some(synthesizer) = &mut self.synthesizer
+                && self.segment.as_ref().is_some_and(|segment| segment.is_concealment)
+                && gate(&frame.tag)
+            {
+                synthesizer.decode_frame(&frame);
+            }
             counters.expired_frame_count += 1;
         }
+    }
+
+    /// Returns how far past the limit a frame that starts at `start` plays whole.
+    fn get_tolerance_samples(&self, start: f64, tolerance: Duration) -> f64 {
+        let join_samples = if self.is_segment_end(start) { JOIN_TOLERANCE_SAMPLES } else { 0.0 };
+        join_samples.max(tolerance.as_secs_f64() * f64::from(SAMPLE_RATE))
     }
 
     fn is_segment_end(&self, offset: f64) -> bool {
@@ -304,18 +313,16 @@ impl<T: Copy> Playout<T> {
             self.synthesizer = Synthesizer::new().ok().map(Box::new);
         }
         if let Some(synthesizer) = &mut self.synthesizer {
-            synthesizer.load_frame(frame.payload.as_bytes(), frame.starts_burst, frame.ends_burst);
+            synthesizer.load_frame(frame);
             if !is_continuous || frame.starts_burst {
                 synthesizer.declicker.mark_discontinuity();
             }
         }
-        let play_time = origin.add_samples(start) + self.pipeline_delay;
+        let play_time = origin.add_samples(start) + frame.get_pipeline_delay();
         let latest_start = self.convert_delay_to_offset(frame, self.get_limit(delay), origin);
-        let start = if start <= latest_start + JOIN_TOLERANCE_SAMPLES {
-            start
-        } else {
-            latest_start.clamp(start - delay.get_grace_samples(), start)
-        };
+        let is_whole = start <= latest_start + self.get_tolerance_samples(start, delay.tolerance);
+        let skipped_samples = if is_whole { 0.0 } else { start - latest_start };
+        let start = start - skipped_samples;
         let early_samples = self.convert_delay_to_offset(frame, delay.target, origin) - start;
         let headroom_samples = self.convert_delay_to_offset(frame, delay.limit, origin) - start;
         let excess = self.get_limit(delay) - delay.limit;
@@ -331,6 +338,7 @@ impl<T: Copy> Playout<T> {
             sequence: frame.sequence,
             capture_time: frame.capture_time,
             play_time,
+            skipped_duration: convert_samples_to_duration(skipped_samples.ceil() as usize),
         }
     }
 
@@ -345,7 +353,7 @@ impl<T: Copy> Playout<T> {
         segment.concealment_budget -= 1;
         segment.span = segment.span.end..segment.span.end + FRAME_SAMPLE_COUNT as f64;
         if let Some(synthesizer) = &mut self.synthesizer {
-            synthesizer.load_frame(&[], false, segment.concealment_budget == 0);
+            synthesizer.load_concealment(segment.concealment_budget == 0);
         }
         true
     }

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use crate::ramp::{Declicker, apply_fade_out};
-use crate::{CodecError, Decoder, FRAME_SAMPLE_COUNT, clamp_sample, measure_peak};
+use crate::{
+    CodecError, Decoder, FRAME_SAMPLE_COUNT, Frame, FrameSamples, clamp_sample, measure_peak,
+};
 
 /// The codec overshoots a clipped microphone by less. A louder frame comes from a damaged payload,
 /// and would lower all other talkers through the mixer's limiter.
@@ -17,6 +19,12 @@ pub(crate) const RESAMPLER_DELAY_SAMPLES: usize = TAP_COUNT / 2;
 
 pub(crate) struct Synthesizer {
     decoder: Decoder,
+    /// The decoder before the current run of concealment.
+    snapshot: Option<Decoder>,
+    /// The sequence of the latest decoded frame.
+    sequence: Option<u32>,
+    /// The decoder's next output does not continue the current frame.
+    is_rolled_back: bool,
     /// The end of the previous frame, the current frame, and padding for the last chunk.
     samples: [f32; HISTORY_LENGTH + FRAME_SAMPLE_COUNT + CHUNK_LENGTH],
     /// The greatest position read in the current frame, so that a clock step repeats no sample.
@@ -28,18 +36,45 @@ impl Synthesizer {
     pub fn new() -> Result<Self, CodecError> {
         Ok(Self {
             decoder: Decoder::new()?,
+            snapshot: None,
+            sequence: None,
+            is_rolled_back: false,
             samples: [0.0; _],
             read_position: 0.0,
             declicker: Declicker::default(),
         })
     }
 
-    /// Decodes the next frame. An empty or invalid `payload` is concealed.
-    pub fn load_frame(&mut self, payload: &[u8], starts_burst: bool, fades_out: bool) {
+    /// Makes `frame` the current one. An empty or invalid payload is concealed.
+    pub fn load_frame<T>(&mut self, frame: &Frame<T>) {
+        let samples = self.decode_frame(frame);
+        self.load_samples(samples, frame.ends_burst);
+    }
+
+    pub fn load_concealment(&mut self, fades_out: bool) {
+        self.snapshot.get_or_insert_with(|| self.decoder.clone());
+        let samples = self.decode_payload(&[]);
+        self.load_samples(samples, fades_out);
+    }
+
+    /// Advances the decoder over `frame`. If concealment only replaced this frame, the decoder
+    /// first returns to its state before that, from which the encoder predicted the frame.
+    pub fn decode_frame<T>(&mut self, frame: &Frame<T>) -> FrameSamples {
+        let is_successor =
+            self.sequence.replace(frame.sequence) == Some(frame.sequence.wrapping_sub(1));
+        if let Some(snapshot) = self.snapshot.take().filter(|_| is_successor) {
+            self.decoder = snapshot;
+            self.is_rolled_back = true;
+        }
+        if frame.starts_burst {
+            let _ = self.decoder.reset_state();
+        }
+        self.decode_payload(frame.payload.as_bytes())
+    }
+
+    fn decode_payload(&mut self, payload: &[u8]) -> FrameSamples {
         let mut frame = [0.0; FRAME_SAMPLE_COUNT];
-        let reset_result = if starts_burst { self.decoder.reset_state() } else { Ok(()) };
-        let result = reset_result
-            .and_then(|()| self.decoder.decode_frame(payload, &mut frame))
+        let result = (self.decoder.decode_frame(payload, &mut frame))
             .or_else(|_| self.decoder.decode_frame(&[], &mut frame));
         let peak = measure_peak(&frame);
         if result.is_err() || !(0.0..=MAX_DECODED_PEAK).contains(&peak) {
@@ -48,6 +83,13 @@ impl Synthesizer {
             frame.fill(0.0);
         } else if peak > 1.0 {
             frame = frame.map(clamp_sample);
+        }
+        frame
+    }
+
+    fn load_samples(&mut self, mut frame: FrameSamples, fades_out: bool) {
+        if std::mem::take(&mut self.is_rolled_back) {
+            self.declicker.mark_discontinuity();
         }
         if fades_out {
             apply_fade_out(&mut frame);

@@ -53,6 +53,11 @@ impl Headset {
         transmitter.capture_encoded(end_time, payload, is_last, &mut context);
     }
 
+    /// Returns the Opus layer that suits the link and the devices, for a burst of `capture_encoded`.
+    pub fn get_codec_mode(&self) -> quayvox_audio::CodecMode {
+        self.connections.get_plan().transits.codec_mode
+    }
+
     /// Sets how long after their `end_time` samples reach `capture`. Frames announce it, so that
     /// relays and listeners wait for them.
     pub fn set_capture_delay(&mut self, delay: Duration) {

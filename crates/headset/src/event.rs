@@ -34,6 +34,8 @@ pub enum Event {
     FramePlayed {
         stamp: Stamp,
         played_at: LocalTime,
+        /// The overdue start of a late frame, which does not play. `played_at` is after it.
+        skipped_duration: Duration,
     },
     /// Audio that the view revokes is already cleared.
     ViewApplied(Arc<View>),

@@ -78,6 +78,10 @@ impl Headset {
             has_power_save: self.connections.get_first_link().has_power_save,
             is_first_link_lost: self.connections.get_lost_link() == Some(LinkIndex::First),
             is_second_link_lost: self.connections.get_lost_link() == Some(LinkIndex::Second),
+            device_delay_micros: self.config.min_deadline.is_zero().then(|| {
+                (self.uplink.get_input_delay() + self.listener.get_output_delay()).as_micros()
+                    as u32
+            }),
         };
         send_message(connection, HeadsetMessage::Statistics(statistics), &mut self.outputs);
         if self.connections.is_responsive() {

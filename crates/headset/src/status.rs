@@ -76,6 +76,9 @@ pub struct Counters {
     pub played_frame_count: u64,
     /// Played after the deadline; included in `played_frame_count`.
     pub overdue_frame_count: u64,
+    /// Played without their overdue start; included in `overdue_frame_count` if at least half was
+    /// left, and otherwise in `missed_frame_count`.
+    pub partial_frame_count: u64,
     pub concealed_frame_count: u64,
     /// Routed to this headset, and not played.
     pub missed_frame_count: u64,

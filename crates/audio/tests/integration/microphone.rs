@@ -273,7 +273,7 @@ fn one_payload_far_past_full_scale_lowers_another_talker_for_at_most_200_ms() {
         let mut output = [0.0; FRAME_SAMPLE_COUNT];
         Decoder::new().unwrap().decode_frame(&bytes, &mut output).unwrap();
         overload_count += usize::from(measure_peak(&output) > 10.0);
-        let (mut playout, mut mixer) = (Playout::new(CodecMode::default(), None), Mixer::default());
+        let (mut playout, mut mixer) = (Playout::new(None), Mixer::default());
         for sequence in 0..15 {
             let start_time = AudioTime::default() + FRAME_DURATION * sequence;
             playout.insert_frame(Frame {
@@ -288,8 +288,10 @@ fn one_payload_far_past_full_scale_lowers_another_talker_for_at_most_200_ms() {
             mixer.begin_block(FRAME_SAMPLE_COUNT);
             mixer.get_bus(Bus::Protected).fill(0.2);
             let block = Block { start_time, sample_count: FRAME_SAMPLE_COUNT };
+            // Each frame starts at the same offset in its block, whatever its mode.
+            let mode = if sequence == 0 { CodecMode::Celt } else { CodecMode::Silk };
             let delay = DelayTarget {
-                target: FRAME_DURATION / 2,
+                target: mode.get_pipeline_delay() + convert_samples_to_duration(165),
                 limit: FRAME_DURATION,
                 ..DelayTarget::default()
             };

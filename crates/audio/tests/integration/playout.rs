@@ -31,7 +31,7 @@ const fn create_delay(target_ms: u64, limit_ms: u64) -> DelayTarget {
     DelayTarget {
         target: Duration::from_millis(target_ms),
         limit: Duration::from_millis(limit_ms),
-        grace: Duration::ZERO,
+        tolerance: Duration::ZERO,
     }
 }
 
@@ -76,7 +76,9 @@ const LISTENER: Listener = Listener {
 #[derive(Default)]
 struct Recording {
     indices: Vec<usize>,
+    /// Of each frame's first played sample.
     delays_micros: Vec<u64>,
+    partial_count: usize,
     samples: Vec<f32>,
 }
 
@@ -84,7 +86,7 @@ impl Listener {
     fn play_arrivals(self, mut arrivals: Vec<Arrival>) -> Recording {
         arrivals.sort_by_key(|(time, _)| std::cmp::Reverse(*time));
         let block_micros = convert_samples_to_duration(self.block_length).as_micros() as u64;
-        let mut playout = Playout::new(CodecMode::Silk, None);
+        let mut playout = Playout::new(None);
         let mut recording = Recording::default();
         for now in (0..arrivals[0].0 + 500_000).step_by(block_micros as usize) {
             while let Some((_, frame)) = arrivals.pop_if(|(time, _)| *time <= now) {
@@ -105,9 +107,10 @@ impl Listener {
                 |_| (self.is_routed)(now),
                 |frame| {
                     recording.indices.push(frame.tag);
-                    recording
-                        .delays_micros
-                        .push(frame.play_time.as_micros() - frame.capture_time.as_micros());
+                    let first_capture_time = frame.capture_time + frame.skipped_duration;
+                    let delay_micros = frame.play_time.as_micros() - first_capture_time.as_micros();
+                    recording.delays_micros.push(delay_micros);
+                    recording.partial_count += usize::from(!frame.skipped_duration.is_zero());
                 },
             );
             recording.samples.extend(output);
@@ -131,7 +134,7 @@ impl Recording {
     /// within 0.5% of the nominal rate.
     #[track_caller]
     fn assert_only_resampled(&self, frame_count: usize) {
-        assert_eq!(self.indices, Vec::from_iter(0..frame_count));
+        assert_eq!((&self.indices, self.partial_count), (&Vec::from_iter(0..frame_count), 0));
         let mut delay_changes = self.delays_micros[5..].windows(2);
         assert_eq!(delay_changes.find(|pair| pair[0].abs_diff(pair[1]) > 101), None);
         self.assert_no_clicks();
@@ -215,8 +218,18 @@ fn removes_an_excess_delay_above_15_ms_within_100_frames() {
 }
 
 #[test]
-fn conceals_a_frame_that_arrives_after_the_limit() {
-    for lateness_micros in [26_000, 60_000] {
+fn plays_the_rest_of_a_frame_that_arrives_after_the_limit() {
+    let mut arrivals = create_burst(30, 20_000);
+    arrivals[15].0 += 26_000;
+    let recording = LISTENER.play_arrivals(arrivals);
+    assert_eq!((recording.list_missing_indices(30), recording.partial_count), (vec![], 1));
+    assert!(recording.delays_micros.iter().all(|delay| *delay <= 54_000));
+    recording.assert_no_clicks();
+}
+
+#[test]
+fn conceals_a_frame_that_arrives_after_its_successors_start() {
+    for lateness_micros in [36_000, 60_000] {
         let mut arrivals = create_burst(30, 20_000);
         arrivals[15].0 += lateness_micros;
         let recording = LISTENER.play_arrivals(arrivals);
@@ -243,7 +256,7 @@ fn resumes_at_the_target_after_long_losses() {
 fn drops_the_backlog_after_a_stall_of_the_listener() {
     let listener = Listener { is_stalled: |now| (200_000..600_000).contains(&now), ..LISTENER };
     let recording = listener.play_arrivals(create_burst(60, 20_000));
-    assert_eq!(recording.list_missing_indices(60).len(), 19);
+    assert_eq!((recording.list_missing_indices(60).len(), recording.partial_count), (18, 1));
     assert!(recording.delays_micros.iter().all(|delay| *delay <= 54_000));
 }
 
@@ -280,7 +293,7 @@ fn holds_a_frame_until_the_gate_passes_it() {
 fn distinguishes_late_frames_from_duplicates_and_bounds_the_queue() {
     let arrivals = create_burst(40, 20_000);
     let get_frame = |index: usize| arrivals[index].1.clone();
-    let mut playout = Playout::new(CodecMode::Silk, None);
+    let mut playout = Playout::new(None);
     assert_eq!(playout.insert_frame(get_frame(1)), InsertOutcome::Queued);
     assert_eq!(playout.insert_frame(get_frame(1)), InsertOutcome::Duplicate);
     let block = Block { start_time: AudioTime::default(), sample_count: 4800 };

@@ -271,7 +271,7 @@ impl LocalLink {
         policy.nack_count = policy.nack_count.max((replaces_primary || self.is_supervised).into());
         if replaces_primary {
             // After the primary's crash, this repair and the listener's must both fit.
-            let delay = plan.round_trip.p90.max(self.controller.max_transit / 4);
+            let delay = plan.round_trip.p90.max(plan.transits.max_transit / 4);
             policy.nack_delay_micros = delay.as_micros() as u32;
         }
         policy

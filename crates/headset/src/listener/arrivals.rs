@@ -11,8 +11,10 @@ use quayvox_protocol::time::LocalTime;
 use crate::repair::{NackSchedule, RepairPlan};
 
 const MIN_SAMPLE_COUNT: u64 = 16;
-/// How far past its play time the first frame of a batch may still start.
+/// How far past its play time the first frame of a batch may arrive without extending the delay.
 const BATCH_GRACE: Duration = Duration::from_millis(10);
+/// The same, to play whole.
+const BATCH_TOLERANCE: Duration = Duration::from_millis(3);
 const MIN_SPREAD: Duration = Duration::from_millis(1);
 /// Keeps the schedule clear of `Budget::max_delay`, which varies from frame to frame.
 const EXPIRY_MARGIN: Duration = Duration::from_millis(10);
@@ -38,6 +40,8 @@ pub(super) struct Budget {
     pub max_delay: Duration,
     /// How long before its play time a frame must arrive: the pipeline delay plus half a block.
     pub lead_time: Duration,
+    /// The part of the margin for clock error that a late frame may use to play whole.
+    pub tolerance: Duration,
     /// How much longer than half a block the arriving frame waits for the next block.
     pub excess_wait: Duration,
 }
@@ -108,7 +112,9 @@ impl ArrivalEstimator {
 
     /// Records the first copy of a frame, unless a hop repaired it.
     pub fn record_first_copy(&mut self, now: LocalTime, age: Duration, budget: Budget) {
-        let is_late = budget.is_late(age.saturating_sub(self.get_grace()));
+        // The tolerance delays an extension, and must not hasten its end, which drops a frame.
+        let tolerance = budget.tolerance * (!self.is_extended).into();
+        let is_late = budget.is_late(age.saturating_sub(self.get_grace().max(tolerance)));
         if now - self.last_arrival_at >= FRAME_DURATION / 2 {
             self.last_arrival_at = now;
             self.late_run_length = if is_late { self.late_run_length.saturating_add(1) } else { 0 };
@@ -143,7 +149,11 @@ impl ArrivalEstimator {
 
     /// A batch has little slack, and most of a frame is better than none.
     fn get_grace(&self) -> Duration {
-        BATCH_GRACE * (self.remaining_batched_frames > 0).into()
+        BATCH_GRACE * self.is_batched().into()
+    }
+
+    pub fn is_batched(&self) -> bool {
+        self.remaining_batched_frames > 0
     }
 
     pub fn record_batching(&mut self, is_batched: bool) {
@@ -183,10 +193,11 @@ impl ArrivalEstimator {
         }
         let nacks = plan.schedule_nacks(overdue_age, max_age);
         let grace = self.get_grace();
+        let tolerance = grace.min(BATCH_TOLERANCE).max(budget.tolerance);
         if self.is_extended || !grace.is_zero() && budget.kind == Deadline::OnSite {
             // An extended delay decays, which can move a frame's start into a rendered block.
             let margin = MIN_SPREAD * self.is_extended.into();
-            return (DelayTarget { target: limit.saturating_sub(margin), limit, grace }, nacks);
+            return (DelayTarget { target: limit.saturating_sub(margin), limit, tolerance }, nacks);
         }
 
         let held_age = match budget.kind {
@@ -210,7 +221,7 @@ impl ArrivalEstimator {
             (held_age + repair_duration).max(median_age + tail + tail_margin) + budget.lead_time;
         // The clock error grows with the path's jitter, so spare time widens the margin for it.
         let clock_margin = spread.min(max_age.saturating_sub(nacks.first_age + FRAME_DURATION));
-        (DelayTarget { target: target.min(limit - clock_margin), limit, grace }, nacks)
+        (DelayTarget { target: target.min(limit - clock_margin), limit, tolerance }, nacks)
     }
 }
 
@@ -225,6 +236,7 @@ mod tests {
         deadline: Duration::from_millis(53),
         max_delay: Duration::from_millis(290),
         lead_time: Duration::from_millis(9),
+        tolerance: Duration::ZERO,
         excess_wait: Duration::ZERO,
     };
 

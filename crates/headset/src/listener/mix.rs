@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use quayvox_audio::{
-    AudioTime, Block, Bus, CuePlayer, PlayedFrame, convert_samples_to_duration, measure_peak,
+    AudioTime, Block, Bus, CodecMode, CuePlayer, PlayedFrame, convert_samples_to_duration,
+    measure_peak,
 };
-use quayvox_protocol::datagram::{Deadline, Stamp};
+use quayvox_protocol::datagram::{Deadline, FRAME_DURATION, Stamp};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{SiteId, View};
 
@@ -17,7 +18,8 @@ use crate::outputs::Outputs;
 const SILENCE_LEVEL: f32 = 1e-5;
 
 impl Listener {
-    /// Calls `on_played(stamp, played_at, mouth_to_ear_delay, outputs)` as each frame starts.
+    /// Calls `on_played(stamp, played_at, mouth_to_ear_delay, outputs)` as each frame starts, unless
+    /// most of it is skipped.
     pub fn render(
         &mut self,
         start_time: LocalTime,
@@ -43,12 +45,13 @@ impl Listener {
                     .playout
                     .discard_expired_frames(AudioTime::from_micros(block_end.as_micros()));
             }
+            let previous_played_count = outputs.counters.played_frame_count;
             let is_mixed = !talker.is_left_out;
             let (bus, gain) = (talker.gate.bus, talker.gate.compute_gain(&self.volume));
             let record_frame = |frame: PlayedFrame<Stamp>| {
                 let played_at = LocalTime::from_micros(frame.play_time.as_micros());
-                let delay = played_at - LocalTime::from_micros(frame.capture_time.as_micros())
-                    + self.device_delay;
+                let captured_at = LocalTime::from_micros(frame.capture_time.as_micros());
+                let delay = played_at - (captured_at + frame.skipped_duration) + self.device_delay;
                 if talker.played_delay.replace(delay).is_none() {
                     let route = frame.tag.route;
                     outputs.emit_event(Event::TalkerStarted {
@@ -56,10 +59,20 @@ impl Listener {
                         channel: route.channel,
                     });
                 }
-                let counters = &mut outputs.counters;
+                let (stamp, skipped_duration) = (frame.tag, frame.skipped_duration);
+                if self.reports_frames {
+                    outputs.emit_event(Event::FramePlayed { stamp, played_at, skipped_duration });
+                }
+                let (counters, is_partial) = (&mut outputs.counters, !skipped_duration.is_zero());
+                counters.partial_frame_count += u64::from(is_partial);
+                // A remnant is no evidence for supervision or receipts that the speech was heard.
+                if skipped_duration > FRAME_DURATION / 2 {
+                    counters.missed_frame_count += 1;
+                    return;
+                }
                 counters.played_frame_count += 1;
                 let deadline = Deadline::from_sites(frame.tag.site, local_site).get_duration();
-                let is_late = delay > deadline.max(self.min_deadline);
+                let is_late = is_partial || delay > deadline.max(self.min_deadline);
                 counters.overdue_frame_count += u64::from(is_late);
                 counters.total_delay_micros += delay.as_micros() as u64;
                 let outcome = crate::receipts::FrameOutcome {
@@ -67,7 +80,7 @@ impl Listener {
                     is_inaudible: gain == 0.0,
                     heard_at: Some(played_at + self.device_delay),
                 };
-                outputs.receipts.record_frame(played_at - delay, &frame.tag, outcome);
+                outputs.receipts.record_frame(captured_at - self.device_delay, &frame.tag, outcome);
                 on_played(frame.tag, played_at, delay, outputs);
             };
 
@@ -82,10 +95,16 @@ impl Listener {
             };
             outputs.counters.concealed_frame_count += u64::from(counters.concealed_frame_count);
             outputs.counters.missed_frame_count += u64::from(counters.expired_frame_count);
+            // A full line loses frames too, and more bytes would not help it.
+            if Deadline::from_sites(talker.stamp.site, local_site) == Deadline::OnSite {
+                let [played_count, concealed_count] = &mut self.recent_counts;
+                *played_count += outputs.counters.played_frame_count - previous_played_count;
+                *concealed_count += u64::from(counters.concealed_frame_count);
+            }
         };
         for talker in self.active.iter_mut().filter(|talker| !talker.playout.is_idle()) {
             self.speech_ends_at =
-                self.rendered_until + talker.playout.get_pipeline_delay() + self.device_delay;
+                self.rendered_until + CodecMode::default().get_pipeline_delay() + self.device_delay;
             talker.confine_panic(|talker| mix_talker(talker, outputs));
             if talker.playout.get_playing_tag().is_none() {
                 report_silence(talker, outputs);

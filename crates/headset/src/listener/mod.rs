@@ -22,6 +22,7 @@ use quayvox_routing::{UserId, Verdict, View};
 
 use crate::connection::Connections;
 use crate::outputs::Outputs;
+use crate::repair::TransitBudget;
 use crate::volume::Volume;
 use crate::{Event, HeadsetConfig, TalkerStatus};
 use arrivals::{ArrivalEstimator, Budget};
@@ -36,8 +37,6 @@ const CROSS_SITE_CLOCK_MARGIN: Duration = Duration::from_millis(4);
 const MIN_CLOCK_MARGIN: Duration = Duration::from_millis(1);
 /// Slack below `MAX_FRAME_AGE`, for error in the sound devices' timestamps.
 const AGE_MARGIN: Duration = Duration::from_millis(5);
-/// The network keeps this much of the budget, however slow the sound device is.
-const MIN_NETWORK_BUDGET: Duration = Duration::from_millis(18);
 /// A talker's buffer is freed this long after its latest frame arrived.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(450);
 /// Far beyond `MAX_FRAME_AGE`, so no frame of a forgotten stream can be accepted again.
@@ -46,6 +45,8 @@ const HISTORY_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_USUAL_DEVICE_DELAY: Duration = Duration::from_millis(40);
 /// Outlasts a short burst, so that the crew's alarm sounds too.
 const EXCESSIVE_DELAY_HOLD_TIME: Duration = Duration::from_secs(5);
+/// The repair plan allows for a talker's microphone and codec for this long after the talker's latest frame.
+const TALKER_TRANSIT_LIFETIME: Duration = Duration::from_secs(30);
 /// Further ordinary talkers are not buffered.
 const MAX_BUFFERED_TALKERS: usize = 64;
 
@@ -59,6 +60,7 @@ pub(crate) struct Listener {
     mixer: Mixer,
     pub volume: Volume,
     is_decoding: bool,
+    reports_frames: bool,
     pub device_delay: Duration,
     /// See `Headset::is_device_delay_excessive`.
     pub excessive_delay_until: LocalTime,
@@ -72,6 +74,8 @@ pub(crate) struct Listener {
     pub input_at: LocalTime,
     pub output_level: f32,
     pub missed_frames: MissedFrameCounter,
+    /// The on-site frames that were played, and concealed, since the latest pong.
+    pub recent_counts: [u64; 2],
 }
 
 /// A user and a device tag, so that two headsets of one user are both heard.
@@ -97,6 +101,7 @@ impl Listener {
             mixer: Mixer::default(),
             volume,
             is_decoding: config.is_decoding,
+            reports_frames: config.reports_frames,
             device_delay: config.device_delay,
             excessive_delay_until: LocalTime::default(),
             min_deadline: config.min_deadline,
@@ -106,6 +111,7 @@ impl Listener {
             input_at: now,
             output_level: 0.0,
             missed_frames: MissedFrameCounter::default(),
+            recent_counts: [0; 2],
         }
     }
 
@@ -127,7 +133,7 @@ impl Listener {
         let budget = self.compute_budget(
             now,
             Deadline::from_sites(stamp.site, connections.get_local_site()),
-            capture,
+            (CodecMode::from_payload(frame.payload), capture),
         );
         let Some(talker) = self.activate_talker(now, stamp, capture, budget, view) else { return };
         // Otherwise the frame may be a copy, or belong to a stream that preceded the current one.
@@ -189,18 +195,29 @@ impl Listener {
         self.limiter.admit_frame(now, stamp, capture.estimate)
     }
 
+    /// Returns the earpiece's delay, with a frame's mean wait for the next block.
+    pub fn get_output_delay(&self) -> Duration {
+        self.device_delay + self.block_duration / 2
+    }
+
     /// Returns the time that the on-site deadline leaves for the network and the jitter buffer.
-    pub fn get_network_budget(&self) -> Duration {
+    /// `capture_delay` is that of this headset's microphone.
+    pub fn compute_transit_budget(&self, now: LocalTime, capture_delay: Duration) -> TransitBudget {
         let fixed_delay = FRAME_DURATION
             + CodecMode::default().get_pipeline_delay()
-            + self.device_delay
-            + self.block_duration / 2
+            + self.get_output_delay()
             + ON_SITE_CLOCK_MARGIN;
-        Deadline::OnSite
-            .get_duration()
-            .max(self.min_deadline)
-            .saturating_sub(fixed_delay)
-            .max(MIN_NETWORK_BUDGET)
+        let deadline = Deadline::OnSite.get_duration().max(self.min_deadline);
+        let talkers = self.active.iter().chain(self.idle.values().map(Box::as_ref));
+        let talker_transit = talkers
+            .filter(|talker| now - talker.received_at < TALKER_TRANSIT_LIFETIME)
+            .filter_map(|talker| talker.transit)
+            .min();
+        TransitBudget {
+            max_transit: deadline.saturating_sub(fixed_delay),
+            capture_delay,
+            talker_transit,
+        }
     }
 
     /// Returns the time from `now` until the start of the next block that can be rendered.
@@ -210,7 +227,12 @@ impl Listener {
         Duration::from_micros(offset.max(phase.unwrap_or(0)) as u64)
     }
 
-    fn compute_budget(&self, now: LocalTime, deadline: Deadline, capture: CaptureTime) -> Budget {
+    fn compute_budget(
+        &self,
+        now: LocalTime,
+        deadline: Deadline,
+        (mode, capture): (CodecMode, CaptureTime),
+    ) -> Budget {
         let clock_error = Duration::from_micros(capture.error_micros.into());
         let max_clock_margin = if deadline == Deadline::OnSite {
             ON_SITE_CLOCK_MARGIN
@@ -218,16 +240,15 @@ impl Listener {
             CROSS_SITE_CLOCK_MARGIN
         };
         let clock_margin = clock_error.clamp(MIN_CLOCK_MARGIN, max_clock_margin);
-        let lead_time = CodecMode::default().get_pipeline_delay() + self.block_duration / 2;
-        let min_delay = FRAME_DURATION + MIN_NETWORK_BUDGET + lead_time;
+        let lead_time = mode.get_pipeline_delay() + self.block_duration / 2;
         let subtract_margin =
             |delay: Duration, margin| delay.saturating_sub(self.device_delay + margin);
         Budget {
             kind: deadline,
-            deadline: subtract_margin(deadline.get_duration().max(self.min_deadline), clock_margin)
-                .max(min_delay),
+            deadline: subtract_margin(deadline.get_duration().max(self.min_deadline), clock_margin),
             max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + AGE_MARGIN),
             lead_time,
+            tolerance: (clock_margin - MIN_CLOCK_MARGIN).min(MIN_CLOCK_MARGIN),
             excess_wait: self.compute_block_wait(now).saturating_sub(self.block_duration / 2),
         }
     }

@@ -42,11 +42,14 @@ pub(super) struct NackTracker {
     backup_request: Option<MissingFrame>,
     /// How long the talker holds the expected frame before it sends it.
     send_delay: Duration,
+    /// Frames whose timely NACKs went unanswered.
+    late: Vec<MissingFrame>,
 }
 
 impl NackTracker {
     pub fn record_frame(&mut self, stamp: &Stamp, captured_at: LocalTime, schedule: NackSchedule) {
         self.missing.retain(|frame| frame.sequence != stamp.sequence);
+        self.late.retain(|frame| frame.sequence != stamp.sequence);
         let get_advance = |base| get_sequence_distance(stamp.sequence, base);
         let advance = self.highest_sequence.map_or(i32::MAX, get_advance);
         if advance <= 0 {
@@ -93,6 +96,7 @@ impl NackTracker {
     pub fn cancel_timers(&mut self) {
         (self.expected, self.backup_request) = (None, None);
         self.missing.clear();
+        self.late.clear();
     }
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
@@ -141,6 +145,10 @@ impl NackTracker {
             {
                 // The standby is first, so that a fault of the primary is repaired like a loss.
                 frame.nack_count += 1;
+                self.late.retain(|late| now < late.captured_at + schedule.partial_age);
+                for late in &self.late {
+                    send_nack(late.sequence, Recipient::from_index(frame.nack_count));
+                }
                 send_nack(frame.sequence, Recipient::from_index(frame.nack_count));
                 let retry_at = match self.expected.filter(|_| !is_isolated) {
                     // In an outage, NACKs in quick succession would all fail.
@@ -152,9 +160,13 @@ impl NackTracker {
                 };
                 frame.due_at = retry_at.max(now + schedule.min_interval);
             }
-            now < frame.due_at
+            let is_kept = now < frame.due_at
                 && frame.due_at <= expires_at
-                && frame.nack_count < schedule.nack_count
+                && frame.nack_count < schedule.nack_count;
+            if !is_kept && frame.nack_count > 0 {
+                self.late.push(*frame);
+            }
+            is_kept
         });
         is_interrupted
     }

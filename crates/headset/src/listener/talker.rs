@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_audio::{AudioTime, Bus, CodecMode, DelayTarget, InsertOutcome, Payload, Playout};
+use quayvox_audio::{AudioTime, Bus, DelayTarget, InsertOutcome, Payload, Playout};
 use quayvox_protocol::confinement::confine_panic;
 use quayvox_protocol::datagram::{
     CaptureTime, Deadline, Delivery, FRAME_DURATION, Frame, RepairPolicy, SpeechLevel, Stamp,
@@ -13,14 +13,15 @@ use quayvox_protocol::time::LocalTime;
 use super::arrivals::{ArrivalEstimator, Budget};
 use super::gate::Gate;
 use super::nack::NackTracker;
-use crate::repair::{NackSchedule, RepairPlan};
+use crate::repair::{NackSchedule, PERIOD_TRANSIT, RepairPlan};
+use crate::talk::MAX_SEND_OFFSET;
 
 /// The share of each new estimate, as a divisor, that moves the mapping of the talker's clock.
 const CLOCK_SMOOTHING_DIVISOR: i64 = 8;
 /// How fast `Talker::capture_delay` rises per frame.
 const CAPTURE_DELAY_STEP: Duration = Duration::from_millis(1);
-/// A talker whose capture is delayed this long has no time left for repairs, so it plays that much later.
-const MAX_ABSORBED_DELAY: Duration = Duration::from_millis(14);
+/// Within a burst, the return to the deadline drops a frame, so it needs this much spare time.
+const RETURN_MARGIN: Duration = Duration::from_millis(3);
 /// Behind a full line, this leaves time for a batch, a short queue and one repair across the line.
 const FULL_LINE_DEADLINE: Duration = Duration::from_millis(230);
 /// A talker counts as speaking through the pauses between words.
@@ -54,6 +55,10 @@ pub(super) struct Talker {
     pub played_delay: Option<Duration>,
     /// The delay of the talker's microphone buffer; `None` before the first frame.
     capture_delay: Option<Duration>,
+    /// The time that the on-site deadline leaves for the network; `None` with another deadline.
+    pub transit: Option<Duration>,
+    /// The sound devices leave the network too little of the deadline.
+    is_deadline_waived: bool,
 }
 
 impl Talker {
@@ -69,7 +74,7 @@ impl Talker {
             received_at: now,
             speech_received_at: LocalTime::default(),
             other_stream: None,
-            playout: Playout::new(CodecMode::default(), None),
+            playout: Playout::new(None),
             arrivals,
             gate: Gate::default(),
             is_left_out: false,
@@ -78,6 +83,8 @@ impl Talker {
             nack_schedule: NackSchedule::default(),
             played_delay: None,
             capture_delay: None,
+            transit: None,
+            is_deadline_waived: false,
         }
     }
 
@@ -103,8 +110,25 @@ impl Talker {
             delay => delay.unwrap_or_default() + CAPTURE_DELAY_STEP,
         };
         let capture_delay = *self.capture_delay.insert(send_delay.min(max_delay));
-        if capture_delay >= MAX_ABSORBED_DELAY {
-            budget.deadline = budget.deadline.max(Deadline::OnSite.get_duration() + capture_delay);
+        let fixed_delay = FRAME_DURATION + capture_delay + budget.lead_time;
+        let is_batched = plan.policy.frames_per_datagram > 1 && self.gate.bus != Bus::Protected
+            || send_delay >= FRAME_DURATION;
+        let needs_period = is_batched || self.arrivals.is_batched() || plan.needs_period_for_repair;
+        // `capture_delay` includes the offset by which a talker in a crowded cell avoids collisions.
+        let min_transit = plan.transits.min_transit.max(
+            (PERIOD_TRANSIT * needs_period.into())
+                .saturating_sub(capture_delay.min(MAX_SEND_OFFSET)),
+        );
+        let margin = RETURN_MARGIN * (self.is_deadline_waived && stamp.burst_index > 0).into();
+        let transit =
+            budget.deadline.checked_sub(fixed_delay).filter(|time| *time >= min_transit + margin);
+        self.transit = transit.filter(|_| budget.kind == Deadline::OnSite);
+        self.is_deadline_waived = transit.is_none();
+        if self.is_deadline_waived {
+            // The speech is late anyway, so the network gets the time that cheap repair needs.
+            budget.deadline = fixed_delay
+                + plan.transits.hold_offset.saturating_sub(capture_delay)
+                + Deadline::OnSite.get_max_transit();
         }
         if plan.is_line_full {
             budget.deadline = budget.deadline.max(FULL_LINE_DEADLINE);
@@ -141,8 +165,6 @@ impl Talker {
         {
             self.arrivals.record_first_copy(now, age, budget);
         }
-        let is_batched = plan.policy.frames_per_datagram > 1 && self.gate.bus != Bus::Protected
-            || stamp.get_next_send_delay() >= FRAME_DURATION;
         self.arrivals.record_batching(is_batched);
         let previous_limit = self.delay.limit;
         (self.delay, self.nack_schedule) = self.arrivals.compute_timing(budget, plan);
@@ -209,7 +231,7 @@ impl Talker {
 
     /// Frees the jitter buffer, and keeps the high-water mark.
     pub fn release_buffer(&mut self) {
-        self.playout = Playout::new(CodecMode::default(), self.playout.get_high_water_mark());
+        self.playout = Playout::new(self.playout.get_high_water_mark());
         self.nacks.cancel_timers();
     }
 }

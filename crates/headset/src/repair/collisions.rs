@@ -50,6 +50,10 @@ impl CollisionDetector {
         estimate_collision_loss(self.losses[0].get_ratio(), self.estimate_downlink_loss())
     }
 
+    pub(super) fn is_loss_symmetric(&self) -> bool {
+        self.estimate_excess_loss() <= MIN_EXCESS_LOSS
+    }
+
     pub(super) fn is_colliding(&self, now: LocalTime) -> bool {
         now - self.detected_at < HOLD_TIME && self.estimate_excess_loss() > MIN_EXCESS_LOSS
     }

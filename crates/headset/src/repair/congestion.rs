@@ -85,9 +85,14 @@ pub(super) struct Congestion {
     pub is_busy: bool,
     /// Copies, NACKs and their answers would collide too.
     pub is_colliding: bool,
+    /// With each report's weight limited, so that one outage does not decide, the uplink loses about
+    /// as much as the downlink.
+    pub is_loss_symmetric: bool,
     /// Talkers who cannot sense each other collide, in a cell with airtime to spare. Frames go in
     /// pairs and as best effort, whose longer backoff separates them, and get no repair.
     pub has_hidden_peers: bool,
+    /// Repair often fails to deliver a frame in time, as in outages.
+    pub has_misses: bool,
 }
 
 /// What a headset learns about its link.

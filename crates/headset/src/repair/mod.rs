@@ -8,17 +8,19 @@ mod delay_step;
 mod hidden_peers;
 mod outages;
 mod plan;
+mod transit_budget;
 
 use std::time::Duration;
 
+use quayvox_protocol::datagram::RepairPolicy;
 use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator};
-use quayvox_protocol::datagram::{Deadline, RepairPolicy};
 use quayvox_protocol::time::LocalTime;
 
 pub(crate) use budget::Request;
 pub use congestion::CongestionLevel;
 pub(crate) use congestion::Observation;
 pub(crate) use plan::{NackSchedule, RepairPlan};
+pub(crate) use transit_budget::{PERIOD_TRANSIT, TransitBudget};
 
 use crate::RepairConfig;
 use budget::Budget;
@@ -27,6 +29,7 @@ use congestion::{Congestion, CongestionDetector};
 use delay_step::DelayStepDetector;
 use hidden_peers::HiddenPeerDetector;
 use outages::OutageDetector;
+use transit_budget::MissEstimator;
 
 /// Whether the link's datagrams also cross the line to another site, as a whole site's then do.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,8 +45,7 @@ const OVERLOAD_RECOVERY_TIME: Duration = Duration::from_secs(5);
 
 pub(crate) struct RepairController {
     config: RepairConfig,
-    /// The on-site transit that this headset's sound devices leave.
-    pub max_transit: Duration,
+    pub transit_budget: TransitBudget,
     pub line: LineUse,
     /// The end of the primary's latest overload.
     pub overloaded_until: LocalTime,
@@ -52,6 +54,7 @@ pub(crate) struct RepairController {
     hidden_peers: HiddenPeerDetector,
     pub delay_step: DelayStepDetector,
     pub outages: OutageDetector,
+    pub misses: MissEstimator,
     budget: Budget,
     plan: RepairPlan,
     /// The time at each level since `take_congestion_percents`, up to `planned_at`.
@@ -61,11 +64,11 @@ pub(crate) struct RepairController {
 
 impl RepairController {
     pub fn new(config: RepairConfig, seed: u64) -> Self {
-        let (link, max_transit) = (LinkEstimator::default(), Deadline::OnSite.get_max_transit());
+        let (link, transit_budget) = (LinkEstimator::default(), TransitBudget::default());
         let nack_phase = f32::from(seed as u8) / 256.0;
         Self {
             config,
-            max_transit,
+            transit_budget,
             line: LineUse::Unused,
             overloaded_until: LocalTime::default(),
             congestion: CongestionDetector::new(seed),
@@ -73,10 +76,17 @@ impl RepairController {
             hidden_peers: HiddenPeerDetector::default(),
             delay_step: DelayStepDetector::default(),
             outages: OutageDetector::default(),
+            misses: MissEstimator::default(),
             budget: Budget::default(),
             level_durations: Default::default(),
             planned_at: None,
-            plan: RepairPlan::new(&config, &link, Congestion::default(), max_transit, nack_phase),
+            plan: RepairPlan::new(
+                &config,
+                &link,
+                Congestion::default(),
+                transit_budget,
+                nack_phase,
+            ),
         }
     }
 
@@ -160,24 +170,27 @@ impl RepairController {
         let mut congestion = self.congestion.update_level(now, link);
         // On a fast link, a NACK makes the talker shift its frames in time.
         congestion.is_colliding = !plan::is_fast(link) && self.collisions.is_colliding(now);
+        congestion.is_loss_symmetric = !plan::is_fast(link) && self.collisions.is_loss_symmetric();
         // Behind a queue, the cell is saturated, and best effort would starve.
         congestion.has_hidden_peers = self.hidden_peers.has_hidden_peers(now)
             && plan::is_fast(link)
             && !self.congestion.is_mostly_delayed()
             && !link.has_recent_long_queue(now);
+        congestion.has_misses = self.misses.is_high();
         if self.line != LineUse::Unused {
             // The queue is the line's, and the relay removes it by shedding ordinary speech.
             congestion = Congestion { level: CongestionLevel::Contended, ..Congestion::default() };
         }
         let is_changed = congestion.level != self.plan.level;
         if is_changed || has_new_estimates {
-            self.plan = RepairPlan::new(
-                &self.config,
-                link,
-                congestion,
-                self.max_transit,
-                self.plan.nack_phase,
-            );
+            // Across a line, the on-site deadline does not apply.
+            let budget = if self.line == LineUse::Unused {
+                self.transit_budget
+            } else {
+                TransitBudget::default()
+            };
+            self.plan =
+                RepairPlan::new(&self.config, link, congestion, budget, self.plan.nack_phase);
             if self.line != LineUse::Unused {
                 self.plan.is_line_full = self.line == LineUse::Full;
                 // The first of three frames has no time for a repair, unless listeners wait longer.

@@ -6,6 +6,7 @@ use quayvox_protocol::datagram::estimator::{HIGH_LOSS, LinkEstimator, Quantiles}
 use quayvox_protocol::datagram::{Deadline, FRAME_DURATION, RepairPolicy};
 
 use super::congestion::{COLLISION_LOSS, CollapseHistory, Congestion, CongestionLevel};
+use super::transit_budget::{TransitBudget, TransitNeeds, Transits};
 use crate::RepairConfig;
 
 /// The share of frames that one leg may leave unrepaired.
@@ -26,6 +27,11 @@ const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
 pub(crate) struct RepairPlan {
     pub level: CongestionLevel,
     pub round_trip: Quantiles,
+    pub transits: Transits,
+    /// Redundancy is the only repair that the cell can afford. See `PERIOD_TRANSIT`.
+    pub needs_period_for_repair: bool,
+    /// Repair often fails although there is airtime for it.
+    has_outages: bool,
     /// The link loses datagrams, or has too few samples to show that it does not.
     pub is_lossy: bool,
     pub has_measured_loss: bool,
@@ -66,6 +72,9 @@ pub(crate) struct NackSchedule {
     /// The answer to a later NACK would probably miss the frame's play time.
     pub last_age: Duration,
     pub nack_count: u32,
+    /// Until this age, the answer still brings part of the frame. Such a NACK is sent only in the
+    /// datagram of a later frame's.
+    pub partial_age: Duration,
 }
 
 /// Returns how many NACKs reduce `loss` to `RESIDUAL_LOSS`. A NACK or its answer can be lost.
@@ -130,10 +139,10 @@ impl RepairPlan {
         config: &RepairConfig,
         link: &LinkEstimator,
         congestion: Congestion,
-        max_transit: Duration,
+        budget: TransitBudget,
         nack_phase: f32,
     ) -> Self {
-        let Congestion { level, history, is_busy, is_colliding, has_hidden_peers } = congestion;
+        let Congestion { level, history, is_busy, is_colliding, has_hidden_peers, .. } = congestion;
         let measured = link.get_round_trip().unwrap_or_default();
         let p50 = measured.p50.max(MIN_ROUND_TRIP);
         // One stall delays a run of probes, so the tail is bounded by a multiple of the median.
@@ -155,12 +164,36 @@ impl RepairPlan {
             && history < CollapseHistory::Chronic
             && !has_hidden_peers
             && (!is_collapsed || loss > HIGH_LOSS);
-        let has_collisions = has_collisions(link);
+        let has_collisions = has_collisions(link) && !congestion.is_loss_symmetric;
         let has_airtime = is_lossy && !is_fast && is_clear && is_stable && !is_colliding;
         let has_copies = has_airtime && !has_collisions;
         let has_second_copy = has_copies && config.dual_uplink;
         let has_start_copies = has_copies && config.start_copies;
-        let has_double_copies = has_copies && config.slow_link_copies && is_slow(link, max_transit);
+        let frames_per_datagram = match level {
+            CongestionLevel::Saturated => RepairPolicy::MAX_FRAMES_PER_DATAGRAM,
+            CongestionLevel::Congested => 2,
+            _ => 1 + u8::from(has_hidden_peers),
+        };
+
+        // A contended cell with loss cannot afford the NACKs that replace redundancy.
+        let is_crowded = is_busy
+            || is_colliding
+            || is_collapsed
+            || !is_stable
+            || is_fast && is_lossy && !is_clear;
+        let has_outages = congestion.has_misses && is_lossy && !is_crowded;
+        let needs_period_for_repair = is_crowded && is_lossy;
+        let needs = TransitNeeds {
+            round_trip: p50,
+            is_crowded,
+            needs_period: needs_period_for_repair || frames_per_datagram > 1,
+            has_outages,
+        };
+        let transits = budget.plan_transits(needs, config.short_lookahead);
+        let [has_double_copies, is_mirrored] = [transits.uplink, transits.downlink]
+            .map(|transit| has_copies && config.slow_link_copies && is_slow(link, transit));
+        let max_transit = transits.max_transit;
+        let has_timely_redundancy = is_fast && is_lossy && transits.downlink > FRAME_DURATION;
 
         let (uplink_nack_count, nack_count) =
             if is_collapsed || is_colliding || !is_stable || is_busy && !is_lossy {
@@ -171,7 +204,7 @@ impl RepairPlan {
                 // On a fast link a redundant frame is in time, which is worth two downlink NACKs.
                 (
                     count_nacks(loss),
-                    count_nacks(loss).saturating_sub(2 * u32::from(is_fast && is_lossy)),
+                    count_nacks(loss).saturating_sub(2 * u32::from(has_timely_redundancy)),
                 )
             };
         let nack_count = if config.downlink_nacks { nack_count } else { 0 };
@@ -188,6 +221,9 @@ impl RepairPlan {
         Self {
             level,
             round_trip,
+            transits,
+            needs_period_for_repair,
+            has_outages,
             is_lossy: is_lossy && is_stable,
             is_fast,
             is_busy,
@@ -208,7 +244,7 @@ impl RepairPlan {
             policy: RepairPolicy {
                 // Behind the access point's queue, a redundant frame is late, and a NACK is not.
                 has_redundancy: has_redundancy && is_lossy && !(is_busy && nack_count > 0),
-                is_mirror: config.dual_downlink && is_clear || has_double_copies,
+                is_mirror: config.dual_downlink && is_clear || is_mirrored,
                 has_simultaneous_copies: has_second_copy,
                 has_single_copy: !has_second_copy,
                 has_slow_pings: level > CongestionLevel::Clear,
@@ -216,12 +252,8 @@ impl RepairPlan {
                 nack_count: if config.uplink_nacks { uplink_nack_count as u8 } else { 0 },
                 nack_delay_micros: uplink_nack_delay.max(MIN_ROUND_TRIP * 4 / 3).as_micros() as u32,
                 nack_interval_micros: p50.as_micros() as u32,
-                frames_per_datagram: match level {
-                    CongestionLevel::Saturated => RepairPolicy::MAX_FRAMES_PER_DATAGRAM,
-                    CongestionLevel::Congested => 2,
-                    _ => 1 + u8::from(has_hidden_peers),
-                },
-                hold_millis: hold.as_millis() as u8,
+                frames_per_datagram,
+                hold_millis: (hold + transits.hold_offset).as_millis() as u8,
                 keep_alive_millis: 0,
             },
         }
@@ -246,7 +278,10 @@ impl RepairPlan {
         } else {
             (MIN_ROUND_TRIP.mul_f32(self.nack_phase) * 2 / 3, p50)
         };
-        let final_age = max_age.saturating_sub(p90 + offset);
+        // In an outage, a later NACK is more often answered at all.
+        let has_outages = has_copies && self.has_outages;
+        let final_lead = if has_outages { p50 * 5 / 4 } else { p90 };
+        let final_age = max_age.saturating_sub(final_lead + offset);
         let first_age = final_age.saturating_sub(interval * (self.nack_count > 1).into());
         NackSchedule {
             // One period after it is overdue, a redundant copy would have arrived too.
@@ -255,6 +290,7 @@ impl RepairPlan {
             min_interval,
             final_age,
             last_age: max_age.saturating_sub(p50 * 2 / 3),
+            partial_age: (max_age + FRAME_DURATION - p50.min(FRAME_DURATION)) * has_outages.into(),
             // At `final_age`, some answers are late, which two more NACKs make up for.
             nack_count: self.nack_count + 2 * u32::from(has_copies && self.nack_count > 1),
         }
@@ -278,13 +314,7 @@ mod tests {
         link.inbound_loss.record_counts(counts);
         link.outbound_loss.record_counts(counts);
         let congestion = Congestion { level, ..Congestion::default() };
-        RepairPlan::new(
-            &RepairConfig::default(),
-            &link,
-            congestion,
-            Deadline::OnSite.get_max_transit(),
-            0.0,
-        )
+        RepairPlan::new(&RepairConfig::default(), &link, congestion, TransitBudget::default(), 0.0)
     }
 
     #[test]

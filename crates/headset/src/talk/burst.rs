@@ -123,7 +123,8 @@ impl BurstSender {
             let may_lower = burst.trigger == Trigger::HandsFree
                 && context.is_playing_speech
                 && channel.is_some_and(|channel| !channel.safety_critical);
-            let payload = self.get_microphone().encode_frame(&mut frame, may_lower);
+            let mode = context.connections.get_plan().transits.codec_mode;
+            let payload = self.get_microphone().encode_frame(&mut frame, may_lower, mode);
             self.send_frame(frame.captured_at, payload, is_last, context);
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_audio::{
-    Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, GainControl, IdleAttenuator, Payload,
+    CodecMode, Encoder, FRAME_SAMPLE_COUNT, FrameSamples, GainControl, IdleAttenuator, Payload,
     VoiceDetector, apply_fade_in, apply_fade_out, clamp_sample, convert_samples_to_duration,
     measure_rms,
 };
@@ -57,6 +57,7 @@ pub(super) struct Microphone {
     idle_attenuator: IdleAttenuator,
     /// Exists only during a burst, so no audio of one burst reaches the next one's channel.
     encoder: Option<Encoder>,
+    codec_mode: CodecMode,
 }
 
 impl Microphone {
@@ -72,6 +73,7 @@ impl Microphone {
             gain_control: has_gain_control.then(GainControl::default),
             idle_attenuator: IdleAttenuator::default(),
             encoder: None,
+            codec_mode: CodecMode::default(),
         }
     }
 
@@ -159,14 +161,21 @@ impl Microphone {
 
     /// A frame that fails to encode gets an empty payload, which listeners conceal. With `may_lower`,
     /// gain control lowers an idle frame.
-    pub fn encode_frame(&mut self, frame: &mut PcmFrame, may_lower: bool) -> Payload {
+    pub fn encode_frame(
+        &mut self,
+        frame: &mut PcmFrame,
+        may_lower: bool,
+        mode: CodecMode,
+    ) -> Payload {
         let samples = &mut frame.samples;
         if let Some(gain_control) = &mut self.gain_control {
             gain_control.process_frame(samples, frame.speech_score);
             self.idle_attenuator.process_frame(samples, may_lower && frame.is_idle);
         }
-        if self.encoder.is_none() {
-            self.encoder = Encoder::new(EncoderConfig::default()).ok();
+        // Another mode shifts the audio by 4 ms, so it waits for a pause.
+        if self.encoder.is_none() || mode != self.codec_mode && !frame.level.may_be_speech() {
+            self.codec_mode = mode;
+            self.encoder = Encoder::new(mode.into()).ok();
             apply_fade_in(samples);
         }
         let payload = self.encoder.as_mut().and_then(|encoder| encoder.encode_frame(samples).ok());
@@ -191,7 +200,7 @@ mod tests {
             let end_time = LocalTime::MIN_START + quayvox_audio::FRAME_DURATION * frame_index;
             let mut frame = microphone.read_frame(end_time, &mut &samples[..]).unwrap();
             microphone.detect_voice(&mut frame);
-            microphone.encode_frame(&mut frame, false);
+            microphone.encode_frame(&mut frame, false, CodecMode::Silk);
             let iter_samples = || frame.samples.into_iter();
             level = iter_samples().fold(-1.0, f32::max) - iter_samples().fold(1.0, f32::min);
         }

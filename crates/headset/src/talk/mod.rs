@@ -18,7 +18,7 @@ use crate::safety::{Alarms, Emergencies, NotHeardWarning, Presence, Supervision}
 use crate::stored_state::StateStore;
 pub(crate) use selection::{Diversion, DiversionRecord, SelectionRecord};
 pub(crate) use transmitter::{STUCK_BUTTON_TIMEOUT, Transmitter};
-pub(crate) use uplink::Uplink;
+pub(crate) use uplink::{MAX_SEND_OFFSET, Uplink};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TalkError {

@@ -236,6 +236,10 @@ pub struct ListenerStatistics {
     pub is_first_link_lost: bool,
     #[prost(bool, tag = "14")]
     pub is_second_link_lost: bool,
+    /// The measured delay of microphone and earpiece, with the waits for their blocks. A browser,
+    /// which has another deadline, omits it.
+    #[prost(uint32, optional, tag = "30")]
+    pub device_delay_micros: Option<u32>,
 }
 
 /// The access point that a headset is associated with.

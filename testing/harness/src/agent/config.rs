@@ -1,7 +1,6 @@
 //! What an agent needs to know; it can be sent to another thread or machine.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use quayvox_headset::{HeadsetConfig, RepairConfig};
 use quayvox_routing::{SiteId, Topology, UserId};
@@ -10,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::network::StationSpec;
 use crate::population::{HEADSET_IDS, Population};
 use crate::random::is_in_share;
-use crate::scenario::{PopulationConfig, Scenario};
+use crate::scenario::{DeviceDelays, PopulationConfig, Scenario};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AgentConfig {
@@ -24,6 +23,7 @@ pub struct AgentConfig {
     pub bssid: Option<u64>,
     pub seed: u64,
     pub population: PopulationConfig,
+    pub device_delays: DeviceDelays,
     pub repair: RepairConfig,
     /// The engine encodes and decodes, and the agent checks the tones in its output.
     pub is_decoding: bool,
@@ -63,6 +63,7 @@ impl AgentConfig {
                 .map(|_| (2 << 40 | user.site << 16 | user.access_point) as u64),
             seed: scenario.seed,
             population: scenario.population,
+            device_delays: scenario.get_device_delays(user.id),
             repair: scenario.repair,
             is_decoding: false,
             records_audio: false,
@@ -77,7 +78,7 @@ impl AgentConfig {
     /// `site` is the cluster's id of `self.site`.
     pub fn build_headset_config(&self, site: SiteId, topology: Arc<Topology>) -> HeadsetConfig {
         HeadsetConfig {
-            device_delay: Duration::from_secs_f64(self.population.device_delay_ms / 1e3),
+            device_delay: self.device_delays.earpiece,
             is_decoding: self.is_decoding,
             // Cue sounds and gain control would alter the tones.
             plays_cues: false,

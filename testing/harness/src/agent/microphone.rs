@@ -1,8 +1,9 @@
 //! Presses push-to-talk, and feeds the talker's tone to the engine frame by frame.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use quayvox_audio::FRAME_SAMPLE_COUNT;
+use quayvox_audio::{CodecMode, FRAME_SAMPLE_COUNT};
 use quayvox_headset::{Headset, TalkError, TalkMode};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::ChannelId;
@@ -55,6 +56,10 @@ impl PendingBurst {
 
 pub(super) struct Microphone {
     frame_period_us: f64,
+    /// From a frame's end until the engine gets it.
+    delay: Duration,
+    /// That of the current burst's encoded frames.
+    codec_mode: CodecMode,
     bursts: VecDeque<PendingBurst>,
     /// The end of the latest frame.
     captured_until: HarnessTime,
@@ -62,19 +67,21 @@ pub(super) struct Microphone {
 }
 
 impl Microphone {
-    pub fn new(drift_ppm: f64) -> Self {
+    pub fn new(drift_ppm: f64, delay: Duration) -> Self {
         Self {
             frame_period_us: FRAME_US as f64 / (1.0 + drift_ppm * 1e-6),
+            delay,
+            codec_mode: CodecMode::default(),
             bursts: VecDeque::new(),
             captured_until: HarnessTime(0),
             deadline: HarnessTime::NEVER,
         }
     }
 
-    /// Returns the end of the next frame.
+    /// Returns when the engine gets the next frame.
     #[inline]
     pub fn get_deadline(&self) -> HarnessTime {
-        self.deadline
+        if self.bursts.is_empty() { HarnessTime::NEVER } else { self.deadline + self.delay }
     }
 
     pub fn queue_burst(&mut self, channel: ChannelId, start: HarnessTime, frame_count: u32) {
@@ -150,10 +157,11 @@ impl Microphone {
             return self.finish_burst(end_time, headset);
         }
         if !std::mem::replace(&mut burst.has_record, true) {
+            self.codec_mode = headset.get_codec_mode();
             record.bursts.push(BurstRecord::new(burst.channel, burst.start, self.frame_period_us));
         }
         let burst_record = record.bursts.last_mut().expect("a started burst has a record");
-        let frame = &tone::get_cycle(record.user)
+        let frame = &tone::get_cycle(record.user, self.codec_mode)
             [tone::get_cycle_index(burst_record, burst_record.frame_count)];
         burst_record.frame_count += 1;
         burst_record.overrun_frame_count += u32::from(burst.is_cancelled);

@@ -58,7 +58,7 @@ impl Agent {
             drift_ppm,
             clock: DriftingClock::new(drift_ppm, &mut rng),
             rng,
-            microphone: Microphone::new(drift_ppm),
+            microphone: Microphone::new(drift_ppm, config.device_delays.microphone),
             earpiece: Earpiece::new(&config),
             devices: Devices::new(),
             emergencies: EmergencyActions::default(),
@@ -109,6 +109,7 @@ impl Agent {
             self.draw_engine_seed(),
             self.get_local_time(now),
         );
+        engine.set_capture_delay(self.config.device_delays.microphone);
         engine.set_power_save(self.get_local_time(now), self.config.has_power_save);
         engine.set_access_point(
             self.config.bssid.map(|bssid| AccessPoint { bssid, signal_dbm: None }),
@@ -136,7 +137,8 @@ impl Agent {
             HeadsetCommand::PowerOff => {
                 self.recorder.record_power_off(now);
                 self.alarms.end_alarms(now, None);
-                self.microphone = Microphone::new(self.drift_ppm);
+                self.microphone =
+                    Microphone::new(self.drift_ppm, self.config.device_delays.microphone);
                 self.earpiece.stop_ticks();
                 self.emergencies.handle_power_off();
             }

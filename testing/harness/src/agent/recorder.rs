@@ -45,8 +45,9 @@ impl Recorder {
         event: Event,
     ) {
         match event {
-            Event::FramePlayed { stamp, played_at } => {
-                self.record_play(stamp.into(), clock.to_harness(played_at) + lateness);
+            Event::FramePlayed { stamp, played_at, skipped_duration } => {
+                let played_at = clock.to_harness(played_at) + lateness;
+                self.record_part(stamp.into(), played_at, skipped_duration.as_micros() as u16);
             }
             Event::TalkChannelChanged { channel } => {
                 let view_index = self.record.views.len().saturating_sub(1);
@@ -81,7 +82,13 @@ impl Recorder {
         }
     }
 
+    #[cfg(test)]
     pub fn record_play(&mut self, stamp: FrameStamp, played_at: HarnessTime) {
+        self.record_part(stamp, played_at, 0);
+    }
+
+    /// Records a frame that played without its first `skipped_us`.
+    pub fn record_part(&mut self, stamp: FrameStamp, played_at: HarnessTime, skipped_us: u16) {
         if self
             .record
             .iter_device_failures(DeviceKind::Earpiece)
@@ -95,6 +102,7 @@ impl Recorder {
             if let Ok(deviation_us) =
                 i8::try_from(played_at.0 as i64 - (*previous_time + FRAME).0 as i64)
                 && run.view_index == view_index
+                && skipped_us == 0
                 && continues_run(run.first_stamp, run.count_frames(), stamp)
             {
                 *previous_time = played_at;
@@ -108,6 +116,7 @@ impl Recorder {
             view_index,
             start: played_at,
             deviations_us: Vec::new(),
+            skipped_us,
         });
     }
 

@@ -105,7 +105,8 @@ impl Totals {
         [gaps, silences]: &mut [Gaps; 2],
     ) -> PairCounts {
         let (history, burst) = (index.history, route.talker.get_burst(range.burst_index));
-        let device_delay_us = (history.scenario.population.device_delay_ms * 1e3) as u64;
+        let device_delay_us =
+            history.scenario.get_device_delays(route.listener.spec.id).earpiece.as_micros() as u64;
         let deadline_us = route.get_deadline().as_micros() as u64;
         let step_us = get_timeline_step_s(history) * 1_000_000;
         let build_key = |frame_index| FrameKey { burst_index: range.burst_index, frame_index };
@@ -123,8 +124,11 @@ impl Totals {
             let step_index = ((captured_at.micros_since(history.measured.start) / step_us)
                 as usize)
                 .min(self.by_time.len() - 1);
-            let delay_us =
-                frame.map(|frame| frame.played_at.micros_since(captured_at) + device_delay_us);
+            let is_partial = frame.is_some_and(|frame| frame.is_partial);
+            let frame = frame.filter(|frame| !frame.is_remnant);
+            let delay_us = frame
+                .filter(|_| !is_partial)
+                .map(|frame| frame.played_at.micros_since(captured_at) + device_delay_us);
             if let Some(delay_us) = delay_us {
                 self.delays[usize::from(route.is_cross_site())].record_micros(delay_us);
                 self.delays_by_time[step_index].record_micros(delay_us);
@@ -143,10 +147,11 @@ impl Totals {
             gaps.add_pair(captured_at, range.group_index, !is_on_time);
             silences.add_pair(captured_at, range.group_index, frame.is_none());
             if !is_on_time {
-                let cause = frame.map_or_else(
-                    || route.classify_loss(index, range, key),
-                    |_| MissCause::PlayedLate,
-                );
+                let cause = match frame {
+                    _ if is_partial => MissCause::PlayedPartly,
+                    Some(_) => MissCause::PlayedLate,
+                    None => route.classify_loss(index, range, key),
+                };
                 *self.misses.entry(cause).or_default() += 1;
             }
         }

@@ -193,9 +193,17 @@ pub struct PlayRun {
     pub start: HarnessTime,
     /// For each later frame, its time minus the previous frame's time minus 20 ms.
     pub deviations_us: Vec<i8>,
+    /// The overdue start of the first frame, which was not played. `start` is after it.
+    #[serde(default)]
+    pub skipped_us: u16,
 }
 
 impl PlayRun {
+    /// Returns whether under half of the first frame was played, so that it counts as missed.
+    pub fn starts_with_remnant(&self) -> bool {
+        u64::from(self.skipped_us) > FRAME_US / 2
+    }
+
     pub fn count_frames(&self) -> u32 {
         self.deviations_us.len() as u32 + 1
     }

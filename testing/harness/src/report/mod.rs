@@ -163,6 +163,8 @@ pub enum ViolationKind {
 pub enum MissCause {
     /// The talker's engine did not accept the frame.
     NotCaptured,
+    /// The frame played without its overdue start.
+    PlayedPartly,
     PlayedLate,
     /// Within 1 s after either headset was switched on.
     HeadsetStart,

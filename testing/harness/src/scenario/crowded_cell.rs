@@ -62,4 +62,6 @@ pub(super) fn crowd_access_points(
         action,
     }));
     scenario.liveness_on_time_percent = MIN_ON_TIME_PERCENT;
+    // Slow devices cannot be on time in a full cell.
+    scenario.population.slow_devices = Default::default();
 }

@@ -1,6 +1,7 @@
 //! Scenario files: a cluster, its users, their networks and timed events. See `docs/scenarios.md`.
 
 mod crowded_cell;
+mod devices;
 mod event;
 mod generator;
 mod mass_emergency;
@@ -15,6 +16,7 @@ mod validation;
 use quayvox_headset::RepairConfig;
 use serde::{Deserialize, Serialize};
 
+pub use devices::{DeviceDelays, SlowDevices};
 pub use event::{ControlTarget, DiskMode, Event, EventAction, NodeRole, PeerClass, UserEvent};
 pub use generator::{RandomFaults, generate_small_scenario};
 pub use network::{
@@ -102,6 +104,9 @@ pub struct PopulationConfig {
     pub clock_drift_extremes: bool,
     #[serde(default = "get_default_device_delay_ms")]
     pub device_delay_ms: f64,
+    /// Users who have other sound devices.
+    #[serde(default)]
+    pub slow_devices: SlowDevices,
     /// The duration of one output block of the sound device.
     #[serde(default = "get_default_mix_tick_ms")]
     pub mix_tick_ms: f64,

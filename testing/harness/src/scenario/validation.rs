@@ -161,6 +161,14 @@ impl Scenario {
             0.0..=MAX_CLOCK_DRIFT_PPM as f64,
         )?;
         section.check_range("device_delay_ms", population.device_delay_ms, 0.0..=200.0)?;
+        let slow = population.slow_devices;
+        for (key, value) in [
+            ("slow_devices.user_percent", slow.user_percent),
+            ("slow_devices.microphone_delay_ms", slow.microphone_delay_ms),
+            ("slow_devices.earpiece_delay_ms", slow.earpiece_delay_ms),
+        ] {
+            section.check_range(key, value, 0.0..=100.0)?;
+        }
         let is_valid_tick = [1.0, 2.0, 2.5, 5.0, 10.0, 20.0].contains(&population.mix_tick_ms);
         section.require(
             is_valid_tick,

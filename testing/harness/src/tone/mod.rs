@@ -8,9 +8,7 @@ mod tests;
 use std::f64::consts::TAU;
 use std::sync::OnceLock;
 
-use quayvox_audio::{
-    Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, Payload, SAMPLE_RATE,
-};
+use quayvox_audio::{CodecMode, Encoder, FRAME_SAMPLE_COUNT, FrameSamples, Payload, SAMPLE_RATE};
 use quayvox_routing::UserId;
 use rand::RngExt;
 
@@ -63,16 +61,16 @@ pub struct ToneFrame {
 
 /// Returns one cycle of the talker's tone. It is encoded once per process, so that thousands of
 /// talkers send real Opus frames at no cost.
-pub fn get_cycle(talker: UserId) -> &'static [ToneFrame] {
-    static CYCLES: [OnceLock<Vec<ToneFrame>>; CARRIER_COUNT] =
-        [const { OnceLock::new() }; CARRIER_COUNT];
+pub fn get_cycle(talker: UserId, mode: CodecMode) -> &'static [ToneFrame] {
+    static CYCLES: [[OnceLock<Vec<ToneFrame>>; CARRIER_COUNT]; 2] =
+        [const { [const { OnceLock::new() }; CARRIER_COUNT] }; 2];
     let carrier_index = usize::from(get_carrier_index(talker));
-    CYCLES[carrier_index].get_or_init(|| encode_cycle(carrier_index))
+    CYCLES[mode as usize][carrier_index].get_or_init(|| encode_cycle(carrier_index, mode))
 }
 
-fn encode_cycle(carrier_index: usize) -> Vec<ToneFrame> {
+fn encode_cycle(carrier_index: usize, mode: CodecMode) -> Vec<ToneFrame> {
     let mut encoder =
-        Encoder::new(EncoderConfig::default()).expect("the default EncoderConfig is valid");
+        Encoder::new(mode.into()).expect("the default EncoderConfig of each mode is valid");
     let encode_frame = |frame_index: usize| {
         let mut rng =
             create_rng(carrier_index as u64, "noise", (frame_index % CYCLE_FRAME_COUNT) as u64);

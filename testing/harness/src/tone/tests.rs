@@ -5,7 +5,7 @@ use crate::time::HarnessTime;
 
 #[test]
 fn recovers_talkers_and_phases_from_decoded_mix() {
-    let lookahead_count = EncoderConfig::default().mode.get_lookahead_sample_count();
+    let lookahead_count = CodecMode::default().get_lookahead_sample_count();
     let lookahead_us = convert_samples_to_duration(lookahead_count).as_micros() as u64;
     for first_id in 0..CARRIER_COUNT as u32 {
         let talkers = [(UserId(first_id), 3), (UserId(first_id + 1), 9)];
@@ -14,7 +14,8 @@ fn recovers_talkers_and_phases_from_decoded_mix() {
         for frame_index in 0..2 * CYCLE_FRAME_COUNT {
             let mut mix = [0.0; FRAME_SAMPLE_COUNT];
             for ((talker, offset), decoder) in talkers.iter().zip(&mut decoders) {
-                let frame = &get_cycle(*talker)[(frame_index + offset) % CYCLE_FRAME_COUNT];
+                let frame = &get_cycle(*talker, CodecMode::default())
+                    [(frame_index + offset) % CYCLE_FRAME_COUNT];
                 let mut samples = [0.0; FRAME_SAMPLE_COUNT];
                 decoder.decode_frame(frame.payload.as_bytes(), &mut samples).unwrap();
                 mix.iter_mut().zip(samples).for_each(|(sum, sample)| *sum += sample);
@@ -37,7 +38,8 @@ fn recovers_talkers_and_phases_from_decoded_mix() {
 #[should_panic(expected = "known issue:")]
 fn concealment_adds_no_carrier() {
     let talkers = [17, 19, 21, 0].map(UserId);
-    let mut streams = talkers.map(|talker| (get_cycle(talker), Decoder::new().unwrap(), false));
+    let mut streams = talkers
+        .map(|talker| (get_cycle(talker, CodecMode::default()), Decoder::new().unwrap(), false));
     let (mut rng, mut detector) = (create_rng(0, "loss", 0), ToneDetector::default());
     let mut added_tones = Vec::new();
     for frame_index in 0..6000 * CYCLE_FRAME_COUNT {

@@ -14,6 +14,7 @@ mod relay_choice;
 mod relay_overload;
 mod relay_rollback;
 mod shared_wifi;
+mod slow_devices;
 mod spare_takeover;
 mod supervision;
 mod support;

@@ -80,7 +80,7 @@ fn count_played_frames(listener: &HeadsetRecord, burst: &StoredBurst) -> u32 {
         (run.first_stamp.talker, run.first_stamp.stream) == (burst.talker, burst.stream)
             && run.first_stamp.sequence.wrapping_sub(burst.first_sequence) < burst.frame_count
     });
-    runs.map(|run| run.count_frames()).sum()
+    runs.map(|run| run.count_frames() - u32::from(run.starts_with_remnant())).sum()
 }
 
 /// Returns how many of the checked receipts are for a partly played burst.

@@ -172,7 +172,7 @@ impl Client {
 
     pub fn iter_played(&self) -> impl Iterator<Item = (Stamp, LocalTime)> {
         self.events.iter().filter_map(|(_, event)| match event {
-            Event::FramePlayed { stamp, played_at } => Some((*stamp, *played_at)),
+            Event::FramePlayed { stamp, played_at, .. } => Some((*stamp, *played_at)),
             _ => None,
         })
     }

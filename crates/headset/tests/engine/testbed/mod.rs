@@ -372,7 +372,7 @@ impl Testbed {
     }
 
     /// Returns the listener's mouth-to-ear delay for each frame that the talker captured, or `None`
-    /// if it was not played. Panics if frames played out of order or twice.
+    /// if it was not played whole. Panics if frames played out of order or twice.
     pub fn collect_delays(&self) -> Vec<Option<Duration>> {
         let mut play_times = BTreeMap::new();
         for (stamp, played_at) in self.clients[LISTENER].iter_played() {
@@ -380,6 +380,13 @@ impl Testbed {
                 play_times.insert(stamp.get_id(), played_at).is_none(),
                 "{stamp:?} played twice"
             );
+        }
+        for (_, event) in &self.clients[LISTENER].events {
+            if let quayvox_headset::Event::FramePlayed { stamp, skipped_duration, .. } = event
+                && !skipped_duration.is_zero()
+            {
+                play_times.remove(&stamp.get_id());
+            }
         }
         let captured = self.clients[TALKER].iter_captured();
         let times: Vec<_> = captured

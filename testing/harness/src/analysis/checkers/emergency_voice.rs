@@ -34,6 +34,10 @@ pub fn check_emergency_route(
     Ok(())
 }
 
+/// A play time includes the codec's lookahead, so a CELT frame that follows a cut SILK frame can
+/// have the earlier one.
+const MAX_LOOKAHEAD_DIFFERENCE: std::time::Duration = std::time::Duration::from_millis(4);
+
 pub fn check_emergency_floor(
     index: &HistoryIndex,
     listener: &IndexedHeadset,
@@ -47,7 +51,7 @@ pub fn check_emergency_floor(
         let channel = run.first_stamp.channel;
         if let Some((end, other)) = latest
             && other != channel
-            && run.start < end
+            && run.start + MAX_LOOKAHEAD_DIFFERENCE < end
         {
             violations.record_violation(ViolationKind::Alert, || {
                 let (user, time) = (listener.spec.id, index.format_time(run.start));

@@ -13,6 +13,9 @@ const MAX_AGE_US: u64 = 300_000;
 pub struct PlayedFrame {
     pub key: FrameKey,
     pub played_at: HarnessTime,
+    /// Its start was skipped, and over half of it was.
+    pub is_partial: bool,
+    pub is_remnant: bool,
 }
 
 /// Checks the `runs` of one talker, and returns their frames in capture order, each once.
@@ -66,7 +69,9 @@ pub fn check_playout(
                     format_args!("{key:?} is {age_us} us old"),
                 );
             }
-            let frame = PlayedFrame { key, played_at };
+            let is_partial = played_at == run.start && run.skipped_us > 0;
+            let is_remnant = is_partial && run.starts_with_remnant();
+            let frame = PlayedFrame { key, played_at, is_partial, is_remnant };
             match frames.last().map(|newest| newest.key).filter(|&newest| newest >= key) {
                 None => frames.push(frame),
                 Some(newest) => match frames.binary_search_by_key(&key, |frame| frame.key) {

@@ -39,7 +39,8 @@ pub fn check_recording(history: &History, violations: &mut Violations) {
                     |burst: &StoredBurst| stamp.sequence.wrapping_sub(burst.first_sequence);
                 match bursts.iter().min_by_key(|(_, burst)| get_index(burst)) {
                     Some((index, burst)) if get_index(burst) < burst.frame_count => {
-                        *played_counts.entry((*index, listener.user)).or_default() += 1
+                        *played_counts.entry((*index, listener.user)).or_default() +=
+                            u32::from(offset > 0 || !run.starts_with_remnant())
                     }
                     // The mark of a missing end covers the rest of that burst, but no later one.
                     Some((_, burst))

@@ -240,3 +240,16 @@ fn omits_only_pairs_that_need_the_failed_device() {
         assert_eq!(analyze(&history).unreachable_pair_count, expected_count, "{device:?}");
     }
 }
+
+#[test]
+fn a_partly_played_frame_is_never_on_time_and_counts_as_played_from_half() {
+    let mut history = build_silent_history();
+    history.play_frames(REMOTE_LISTENER, 0..FRAME_COUNT);
+    history.record_frames(LOCAL_LISTENER, 0..FRAME_COUNT, |recorder, index| {
+        let skipped_us = [0, 1, 0, 10_000, 10_001][index as usize % 5];
+        recorder.record_part(build_stamp(index), get_time(index) + PLAYOUT_DELAY, skipped_us)
+    });
+    let report = analyze(&history);
+    assert_eq!((report.on_time_percent.on_site, report.played_percent), (Some(40.0), Some(90.0)));
+    assert_eq!(report.missed_pairs, [(MissCause::PlayedPartly, 300)].into());
+}

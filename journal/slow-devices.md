@@ -1,0 +1,90 @@
+# Slow sound devices, and parts of late frames
+
+## Problem
+
+Every figure assumed 5 ms for microphone and earpiece. With 15 ms, 1.4% was on time on the reference link, although `tools/link_limit.py` allows 100%.
+The listener kept 18 ms for the network whatever its devices took, so nearly everything played, a few milliseconds late. Under 40 ms outages, 93.1% was on
+time, and a frame that missed its time by 1 ms was lost whole.
+
+All figures here are simulated, on 2 seeds unless stated. [Results](../docs/results.md) has those of real processes.
+
+## Spending the deadline
+
+The floor of 18 ms is gone. The existing rule for slow links, four uplink copies and a mirror on the downlink, then applies by itself, because it compares the
+round trip with the time that is left. Relays needed no change.
+
+| `limits/devices-*`: on time on site, %; datagrams per pair | 15 ms | 20 ms | 25 ms |
+| --- | --- | --- | --- |
+| Before (1 seed) | 1.4; 2.03 | 0.03 | 0 |
+| No floor | 99.989; 2.59 | 99.81; 3.03 | 0; 1.50 |
+| A late frame may use 1 ms of the 2 ms clock margin | | 99.85; 3.03 | |
+| Instead, a margin of 1 ms for every frame (rejected: it also moves the steady delay to 59 ms) | | 99.96; 3.00 | |
+| **CELT where under three round trips are left** | 99.997; 2.57 | 99.997; 2.76 | 93.5; 2.99 |
+| The deadline is kept down to 1.25 round trips, not 1.75 | | | 99.88; 3.02 |
+
+At 27 ms the last row gives 98.8%, with 0.8% partial frames. We chose 1.5 round trips. Always doubling the copies at 15 ms gained 0.003 points for 0.11 datagrams. Mirroring
+later saved no datagrams, because NACKs replaced the copies.
+
+A slow microphone is not the same as a slow earpiece: only the talker knows it, and only the listener can act on it. Frames already announced their send
+delay, so the listener subtracts it. With 10 ms in each, the result is that of 20 ms in the earpiece. A talker does not know its listeners' earpieces, and assumes its own.
+With half of the headsets at 5 ms and half at 20, that gives 99.8%, so we added no message for it.
+
+## Crowded cells: late speech beats none
+
+The first version kept the deadline whenever 14 ms were left. That cut the first frame of each batch, and replaced redundancy with NACKs that the cell could not carry.
+
+| Devices of 15 ms, 3 or 4 seeds: played, %; partial, % | Before | 14 ms for all | 21 ms for batches and lossy crowded cells | And a contended lossy cell is crowded |
+| --- | --- | --- | --- | --- |
+| `cell-crews` | 99.85 | 99.30; 12.9 | 99.92; 0.02 | |
+| `cell-hidden` | 99.38 | 98.28; 23.0 | 99.81; 0.26 | |
+| `cell-crews-lossy` | 99.46 | 97.97; 5.1 | 99.03; 0.44 | 99.96; 0.03 |
+| `cell-dispatch-lossy` | 96.42 | 95.22; 9.7 | 99.01; 0.61 | 99.70; 0.22 |
+
+A listener that gives up the deadline now allows the usual 25 ms, not 18. That is why more plays than before, and devices of 25 ms or more cost no extra
+datagrams. The cost: 16 headsets in a lossy cell are 52% on time with slow devices while the contention of their start is remembered, and 99.6% to 99.9% after 70 s.
+
+## CELT
+
+The first byte of an Opus payload names its layer, so a listener takes the lookahead from each frame, and nothing is negotiated. A released listener decodes it too, and plays it
+4 ms earlier than it reports. The [first comparison](codec.md) had assumed that all headsets must agree.
+
+## Outages of 40 ms
+
+300 headsets on one site. The share varies by 0.3 points between seeds, so for these rows each link drew its outages from a generator of its own, which gives each variant the same outages.
+
+| Change, cumulative | On time, % |
+| --- | --- |
+| Partial frames, which do not count | 93.25 |
+| A late frame may use 1 ms of the clock margin | 93.44 |
+| CELT once 1% of the frames miss | 93.77 |
+| On such a link, the final NACK leaves 1.25 median round trips before the deadline, not a p90 | 93.89 |
+| One outage no longer counts as collisions, which stopped the copies | 93.95 |
+
+| Rejected | Gain | Why |
+| --- | --- | --- |
+| An unrequested last copy from the talker | 0.01 to 0.07 | The redundant copy leaves at nearly that time |
+| A fifth or later NACK from the relay | 0 | |
+| Twice the request budget | 0.03 to 0.07 | It [collapses cells](little-slack.md) |
+| Not counting lost repairs as uplink loss | 0.16 | Weak hidden talkers fell from 79% to 67% on time |
+
+The last row is the next gain: the answers that an outage loses make the uplink look worse than the downlink, so about a tenth of the time a headset
+believes in collisions, and stops its copies and NACKs. It needs evidence that tells an outage from a hidden talker, such as runs of lost downlink datagrams.
+
+## The timely part of a late frame
+
+Recorded speech through the engine and relays under those outages, scored by ESTOI; 400 s for each row, one seed.
+
+| Change, cumulative | ESTOI |
+| --- | --- |
+| Before | 0.914 |
+| A frame up to 19 ms late plays its rest | 0.922 |
+| The decoder returns to its state before the concealment, and decodes expired frames silently | 0.924 |
+| A loss hint of 10% for the encoder | 0.929 |
+| Later NACKs also name the unanswered frame | 0.932 |
+| Later repairs also carry it | 0.936 |
+| CELT instead of the hint | 0.941 |
+
+On three new seeds, CELT had 0.938 and PESQ 2.73; SILK with the hint 0.937 and 2.84; CELT with it 0.941 and 2.57. So CELT buys the on-time share, not a better
+sound. The hint is not used. At 24 kbit/s CELT lost 0.003, and at 40 it gained 0.0015. Both late repairs share datagrams that leave anyway.
+
+A frame that started up to 3 ms late used to play whole, which made the next 30 frames late. Outside batches it now skips its overdue samples.

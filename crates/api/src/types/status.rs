@@ -259,6 +259,31 @@ pub struct Quality {
     /// a multiple of 5 minutes on the clock.
     #[serde(default)]
     pub access_points: Vec<AccessPointQuality>,
+    #[serde(default)]
+    pub sound_devices: SoundDeviceQuality,
+}
+
+/// The delay of microphone plus earpiece, as the headsets that are online have measured it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct SoundDeviceQuality {
+    /// Headsets that report it. Browsers and those of 0.2.1 do not.
+    pub headset_count: usize,
+    /// Those that cannot meet 60 ms.
+    pub too_slow_count: usize,
+    /// The 100 slowest with over 10 ms, the slowest first. They meet 60 ms only while their access
+    /// point has airtime to spare.
+    pub slowest: Vec<SlowHeadset>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SlowHeadset {
+    /// The user, or the label of a pooled device.
+    pub name: String,
+    pub headset: u32,
+    pub site: String,
+    pub device_delay_ms: u32,
+    /// It has over 27 ms, which leaves the network too little of the 60.
+    pub too_slow: bool,
 }
 
 /// Means over the reports of one access point's headsets.

@@ -57,7 +57,9 @@ import { hasOutdatedRoutes, store, subscribeTo } from "../store.js";
  * @property {number | null} signal_dbm
  * @property {number} power_save_percent
  */
-/** @typedef {{interval_s: number, sites: SiteQuality[], gaps: Period[], access_points: AccessPoint[]}} Quality */
+/** @typedef {{name: string, headset: number, site: string, device_delay_ms: number, too_slow: boolean}} SlowHeadset */
+/** @typedef {{headset_count: number, too_slow_count: number, slowest: SlowHeadset[]}} SoundDevices */
+/** @typedef {{interval_s: number, sites: SiteQuality[], gaps: Period[], access_points: AccessPoint[], sound_devices: SoundDevices}} Quality */
 
 /** Further periods are shown on request. */
 const MAX_PERIOD_COUNT = 6;
@@ -192,10 +194,28 @@ function createAccessPointTable(accessPoints) {
   return createTable(["Access point", "Site", ...figures], rows, "No headset has reported an access point.");
 }
 
+/** @param {SoundDevices} devices */
+function createSoundDeviceList({ headset_count, too_slow_count, slowest }) {
+  const rows = slowest.map((headset) => [
+    headset.name,
+    String(headset.headset),
+    headset.site,
+    `${headset.device_delay_ms} ms`,
+    headset.too_slow ? "Never" : "With spare airtime",
+  ]);
+  const headings = ["User", "Headset", "Site", "Device delay", "Meets 60 ms"];
+  const summary = `The sound devices of ${too_slow_count} of ${headset_count} headsets cannot meet 60 ms.`;
+  return [
+    createElement("p", "secondary", summary),
+    createTable(headings, rows, "No headset has reported over 10 ms."),
+  ];
+}
+
 /** @param {AbortSignal} signal */
 function createQualityPanel(signal) {
   const plots = createElement("div", "plots");
   const accessPoints = createElement("div", "access-points");
+  const soundDevices = createElement("div", "sound-devices");
   const gapNote = createElement("p", "secondary");
   const windowSelect = createElement(
     "select",
@@ -208,6 +228,7 @@ function createQualityPanel(signal) {
       ...quality.sites.map((site) => createSiteFigure(site, quality, WINDOWS_S[windowSelect.value])),
     );
     accessPoints.replaceChildren(createAccessPointTable(quality.access_points));
+    soundDevices.replaceChildren(...createSoundDeviceList(quality.sound_devices));
     const gaps = quality.gaps.map(formatPeriod).join(", ");
     gapNote.textContent = gaps && `Shaded: no record ${gaps}, when this control node was not running.`;
   }
@@ -225,6 +246,8 @@ function createQualityPanel(signal) {
     plots,
     createElement("h3", {}, "Worst access points"),
     accessPoints,
+    createElement("h3", {}, "Slowest sound devices"),
+    soundDevices,
   );
 }
 

@@ -66,5 +66,11 @@ pub fn build_quality(
         }
     });
     let access_points = access_points.collect();
-    Quality { interval_s: selection.interval_s, sites, access_points, gaps: totals.gaps }
+    Quality {
+        interval_s: selection.interval_s,
+        sites,
+        access_points,
+        gaps: totals.gaps,
+        sound_devices: Default::default(),
+    }
 }

@@ -59,10 +59,12 @@ async fn get_quality(caller: Caller, Query(query): Query<QualityQuery>) -> JsonR
         let message = format!("window_s must be in 1..={RETENTION_S}, got {window_s}");
         return Err(HttpError::invalid(message));
     }
-    if window_s > HISTORY_DURATION_S {
-        return Ok(Json(super::history::read_long_quality(&caller, window_s).await?));
-    }
     let state = caller.get_state();
+    let sound_devices = state.soft.rank_sound_devices(&state.snapshot);
+    if window_s > HISTORY_DURATION_S {
+        let quality = super::history::read_long_quality(&caller, window_s).await?;
+        return Ok(Json(Quality { sound_devices, ..quality }));
+    }
     let (history, now) = (&state.soft.quality, Timestamp::now());
     let sites = state.snapshot.topology.sites.values().map(|site| SiteQuality {
         site: site.name.to_string(),
@@ -80,6 +82,7 @@ async fn get_quality(caller: Caller, Query(query): Query<QualityQuery>) -> JsonR
             window_s,
         ),
         gaps: history.collect_gaps(now, window_s),
+        sound_devices,
     }))
 }
 

@@ -4,6 +4,7 @@ mod access_points;
 mod outages;
 mod quality;
 pub mod sightings;
+mod sound_devices;
 #[cfg(test)]
 mod tests;
 mod thread;

@@ -65,13 +65,14 @@ impl std::ops::AddAssign for FrameCounts {
     }
 }
 
-/// What a headset's latest statistics say about its links.
+/// What a headset's latest statistics say about its links and sound devices.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct LinkState {
     pub is_poor: bool,
     pub is_first_lost: bool,
     pub is_second_lost: bool,
     pub has_power_save: bool,
+    pub device_delay_ms: Option<u32>,
 }
 
 impl From<&ListenerStatistics> for LinkState {
@@ -81,6 +82,9 @@ impl From<&ListenerStatistics> for LinkState {
             is_first_lost: statistics.is_first_link_lost,
             is_second_lost: statistics.is_second_link_lost,
             has_power_save: statistics.has_power_save,
+            device_delay_ms: statistics
+                .device_delay_micros
+                .map(|micros| micros.saturating_add(500) / 1000),
         }
     }
 }

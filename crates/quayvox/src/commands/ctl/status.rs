@@ -178,9 +178,27 @@ fn format_quality(quality: &Quality) -> String {
         ];
         sections.push(format_table(headings, access_points));
     }
+    sections.extend(format_sound_devices(&quality.sound_devices));
     sections.extend(quality.gaps.iter().map(|gap| {
         let [from, until] = [gap.from, gap.until].map(format_time);
         format!("No record from {from} until {until}: this control node was not running.")
     }));
     sections.join("\n\n")
+}
+
+fn format_sound_devices(devices: &quayvox_api::types::SoundDeviceQuality) -> Option<String> {
+    let rows = devices.slowest.iter().map(|headset| {
+        [
+            headset.name.clone(),
+            headset.headset.to_string(),
+            headset.site.clone(),
+            format!("{} ms", headset.device_delay_ms),
+            if headset.too_slow { "never" } else { "with spare airtime" }.into(),
+        ]
+    });
+    (rows.len() > 0).then(|| {
+        let table = format_table(["USER", "HEADSET", "SITE", "DEVICE DELAY", "MEETS 60 MS"], rows);
+        let (slow_count, count) = (devices.too_slow_count, devices.headset_count);
+        format!("{table}\nThe sound devices of {slow_count} of {count} headsets cannot meet 60 ms.")
+    })
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::access::{RefusalReason, RelayMessage};
+use quayvox_protocol::access::RefusalReason;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Node, Revision};
 
@@ -130,7 +130,7 @@ impl Coordinator {
         self.lifecycle.update_state(now, own_node, &self.peers, self.replica.is_current());
         if self.lifecycle.is_draining && !was_draining {
             for connection in self.sessions.collect_all_connections() {
-                self.send_to_headset(connection, RelayMessage::Drain(()));
+                self.request_announcement(now, connection);
             }
         }
         self.replica.store.set_removal(self.lifecycle.removed_at);

@@ -7,6 +7,7 @@ mod alert_routes;
 mod alert_sessions;
 mod alert_table;
 mod alerts;
+mod announcements;
 mod backoff;
 mod catch_up;
 mod channels;
@@ -87,6 +88,7 @@ pub struct Coordinator {
     catch_up: catch_up::CatchUp,
     sessions: sessions::Sessions,
     pacer: pacer::Pacer,
+    announcements: pacer::Pacer,
     channels: channels::Channels,
     presence: presence::PresenceTable,
     duties: duties::Duties,
@@ -126,6 +128,7 @@ impl Coordinator {
             catch_up: catch_up::CatchUp::new(config.node),
             sessions: sessions::Sessions::new(worker_count),
             pacer: Default::default(),
+            announcements: Default::default(),
             channels: Default::default(),
             presence: Default::default(),
             duties: duties::Duties::load(now, &disk.entries),
@@ -303,6 +306,7 @@ impl Timed for Coordinator {
                 Timer::SitePresence => self.announce_presence(now, Scope::Remote),
                 Timer::ChannelRefresh => self.refresh_deferred_channels(now),
                 Timer::Pacing => self.serve_due_slots(now),
+                Timer::Announcements => self.send_due_announcements(now),
                 Timer::Report => self.send_session_reports(),
             }
         }

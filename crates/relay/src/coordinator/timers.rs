@@ -21,6 +21,8 @@ pub(super) enum Timer {
     ChannelRefresh,
     /// Serves the headsets whose slots are due.
     Pacing,
+    /// Tells the headsets whose slots are due of a drain or a new topology.
+    Announcements,
     /// Reports changed sessions to the control nodes.
     Report,
 }

@@ -116,8 +116,11 @@ impl Coordinator {
         let needs_slot = [
             self.update_rights(connection, &view, pace),
             self.update_view(now, connection, view, pace),
-            self.update_topology(connection, is_attaching, pace),
         ];
+        let is_due = pace == Pace::Immediate || is_attaching && pace > Pace::Paced;
+        if self.update_topology(connection, is_attaching, is_due) {
+            self.request_announcement(now, connection);
+        }
         if needs_slot.contains(&true) {
             self.request_slot(now, connection);
         }
@@ -260,12 +263,12 @@ impl Coordinator {
         }
     }
 
-    /// Like `update_rights`, for the topology.
-    fn update_topology(
+    /// Sends a changed topology if `is_due`. Returns whether it waits for an announcement instead.
+    pub(super) fn update_topology(
         &mut self,
         connection: ConnectionId,
         is_attaching: bool,
-        pace: Pace,
+        is_due: bool,
     ) -> bool {
         let session = self.sessions.by_connection.get_mut(&connection);
         let Some((session, snapshot)) = session.zip(self.replica.get_applied()) else {
@@ -278,7 +281,7 @@ impl Coordinator {
         let slice = self.topology_slices.get_slice(&snapshot.topology, session.site, own_site);
         // Another relay may have sent a change that this one applied together with its reversal.
         if is_attaching || session.sent_topology < slice.changed_at {
-            if pace == Pace::Paced {
+            if !is_due {
                 return true;
             }
             self.outbox.send_message(connection, slice.message.clone());

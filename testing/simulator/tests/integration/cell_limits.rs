@@ -26,6 +26,15 @@ fn speech_returns_within_400_ms_of_the_wifi() {
 }
 
 #[test]
+fn a_drain_and_the_relays_return_make_no_speech_late() {
+    for relays in ["cluster.relays_per_site=2", "cluster.relays_per_site=3"] {
+        check_seeds("upgrade-cells", &[relays, "duration_s=10"], |report| {
+            report.timeline.iter().all(|entry| entry.on_time_percent >= Some(99.8))
+        });
+    }
+}
+
+#[test]
 fn a_muster_of_200_plays_priority_speech() {
     let overrides = ["population.online_users=200", "channel_groups.dispatch.member_count=200"];
     check_seeds("muster", &overrides, |report| {

@@ -138,12 +138,15 @@ class Upgrade:
         )
 
     def check_emergencies(self):
-        dispatcher, start = self.headsets["Dora"], time.time()
-        senders = [self.headsets[name] for name in ("Eve", "Finn")]
-        for sender in senders:
+        """A dispatcher hears one emergency at a time, so each sender's microphone closes before
+        the next sender's press."""
+        dispatcher = self.headsets["Dora"]
+        for sender in (self.headsets[name] for name in ("Eve", "Finn")):
+            start = time.time()
             sender.run_command("emergency")
-        time.sleep(2)
-        for sender in senders:
+            time.sleep(2)
+            sender.run_command("mode off")
+            sender.run_command("mode ptt")
             if sender.name not in dispatcher.get_status()["emergencies"]:
                 self.record_failure(f"the dispatcher lacks the emergency of {sender.name}")
             if dispatcher.measure_audible_s(sender, start, time.time()) < 0.5:

@@ -33,6 +33,20 @@ The choice must therefore be the relay's, and the headset must apply it too, bec
 A floor depends on the order of arrival, so two relays can choose differently. The standby then sends only a burst's first frames, but would answer the headset's NACKs for
 the rest. So a repair does not renew the headset's floor, which passes to the primary's choice after 200 ms. That pause between two senders is the dispatcher's missing 5%.
 
+## A slow line
+
+Two sites on a line of 2 Mbit/s, with 60% of crews across it, and 350 emergencies at one site within 4 s (simulator, one seed). On time, in %:
+
+| | All | Lifts | All-call | False alarms |
+| --- | --- | --- | --- | --- |
+| No emergency voice | 92.4 | 89.0 | 95.3 | 0 |
+| With voice, all of it priority speech | 67.6 | 51.2 | 64.1 | 50 |
+| Four emergencies have priority on a line, and at most 16 offers a second are repeated | 86.4 | 91.5 | 86.5 | 0 |
+
+Lifts and the all-call then play over 98%, partly late. I expected the repeated offers, four in an alert's first 8 s, to be most of the signalling's cost. Pacing them alone gained nothing
+here (91.2, 89.5, 93.0): the late seconds are those of the presses and acknowledgements, each of which both relays send to every peer and control node. The pacing stays because it bounds
+the load while thousands remain open. Sending one copy for each line is the next step.
+
 ## Groups
 
 A group is acknowledged by the ids that the dispatcher was shown, never by the place's name, which would also silence an emergency that nobody has seen.

@@ -269,6 +269,10 @@ impl OfferTimer {
         Self { due_at: now + Self::MIN_INTERVAL, interval: Self::MIN_INTERVAL }
     }
 
+    pub fn get_due_time(&self) -> LocalTime {
+        self.due_at
+    }
+
     /// Returns whether an offer is due, and then schedules the next.
     pub fn take_due(&mut self, now: LocalTime) -> bool {
         let is_due = self.due_at <= now;

@@ -23,6 +23,9 @@ use super::alert_routes::AlertAudience;
 
 /// A closed alert is delivered for this long, to headsets that were out of reach, and then archived.
 const CLOSED_RETENTION: Duration = Duration::from_secs(600);
+/// For each `run_maintenance`, unlogged alerts first. A repetition only covers the loss of a node, and
+/// those of a mass emergency would fill a slow line between sites.
+const MAX_REPEATED_OFFER_COUNT: usize = 4;
 /// How long a stale alert waits for the audit log's answer before it sounds.
 const LOG_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a relay that lacks a revision waits for it, before it alerts the crew of its own routes.
@@ -358,6 +361,7 @@ impl AlertTable {
         let has_new_audience =
             std::mem::replace(&mut self.evaluated_revision, revision) != revision;
         self.maintained_at = now;
+        let mut due_offers = Vec::new();
         self.entries.retain(|id, entry| {
             // The stored age must also show a restart that the voice has ended.
             if entry.apply_due_estimate(now, self.wall_offset)
@@ -367,8 +371,8 @@ impl AlertTable {
                 self.stale_senders.insert(UserId(id.user));
             }
             let is_closed = entry.alert.get_progress() == AlertProgress::Closed;
-            if !is_closed && entry.offer_timer.take_due(now) {
-                entry.pending_offer = entry.pending_offer.max(Some(OfferCause::Repeated));
+            if !is_closed && entry.offer_timer.get_due_time() <= now {
+                due_offers.push((entry.alert.is_logged, entry.offer_timer.get_due_time(), *id));
             }
             if has_new_audience || entry.pending_offer.is_some() || entry.sounds_at.is_some() {
                 self.pending_ids.insert(*id);
@@ -380,6 +384,15 @@ impl AlertTable {
             }
             !is_expired
         });
+        if due_offers.len() > MAX_REPEATED_OFFER_COUNT {
+            due_offers.select_nth_unstable(MAX_REPEATED_OFFER_COUNT);
+        }
+        for (.., id) in due_offers.into_iter().take(MAX_REPEATED_OFFER_COUNT) {
+            let entry = self.entries.get_mut(&id).expect("only a closed alert expires");
+            entry.offer_timer.take_due(now);
+            entry.pending_offer = entry.pending_offer.max(Some(OfferCause::Repeated));
+            self.pending_ids.insert(id);
+        }
     }
 
     /// Returns a sender whose audience may have changed, with that audience if an alert of the

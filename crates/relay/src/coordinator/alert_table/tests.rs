@@ -104,3 +104,25 @@ fn the_table_of_release_0_2_1_is_converted() {
     let estimate = table.entries[&build_alert(1).id].build_estimate(now, table.wall_offset);
     assert_eq!(estimate.age_ms, 60_250);
 }
+
+#[test]
+fn repeated_offers_are_paced_and_reach_every_alert() {
+    let (mut table, mut now) = (AlertTable::default(), START_TIME);
+    for user in 0..400 {
+        let alert = Alert { is_logged: user != 399, ..build_alert(user) };
+        table.merge_alert(now, alert, OfferCause::Forwarded);
+    }
+    collect_audiences(&mut table, now);
+    let mut offered_users = Vec::new();
+    for _ in 0..110 {
+        now += Duration::from_millis(250);
+        table.run_maintenance(now, None);
+        let routes = Snapshot::default();
+        let output =
+            table.poll_output(now, &routes, Default::default(), &[], |_| std::iter::empty());
+        assert!(output.offers.len() <= MAX_REPEATED_OFFER_COUNT);
+        offered_users.extend(output.offers.iter().map(|(_, alert)| alert.id.user));
+    }
+    assert!(offered_users[..MAX_REPEATED_OFFER_COUNT].contains(&399));
+    assert_eq!(BTreeSet::from_iter(offered_users).len(), 400);
+}

@@ -17,6 +17,8 @@ const BURST_TIMEOUT: Duration = Duration::from_millis(300);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// The time constant of a burst's rate, in frames.
 const RATE_WINDOW: f32 = 16.0;
+/// Further emergencies compete as ordinary speech, so that hundreds cannot displace an all-call.
+const MAX_PRIORITY_EMERGENCY_COUNT: usize = 4;
 
 /// One copy of a stream on a line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,6 +34,7 @@ type BurstKey = (UserId, StreamId, Recipient);
 
 struct Burst {
     class: SpeechClass,
+    is_emergency: bool,
     /// In bytes per second; 0 once the burst has ended.
     rate: f32,
     is_admitted: bool,
@@ -61,7 +64,7 @@ impl BurstTable {
         &mut self,
         now: LocalTime,
         (stamp, recipient): (&Stamp, Recipient),
-        class: SpeechClass,
+        mut class: SpeechClass,
         size: usize,
         budget: Option<Budget>,
     ) -> bool {
@@ -81,6 +84,16 @@ impl BurstTable {
             }
             burst.is_admitted = false;
         }
+        // A dispatcher's reply keeps its class.
+        let is_emergency = stamp.route.channel.get_alert_sender() == Some(stamp.route.talker);
+        if is_emergency {
+            let others = self.bursts.iter().filter(|(other, burst)| {
+                **other != key && burst.is_emergency && burst.class == class && burst.rate > 0.0
+            });
+            if others.count() >= MAX_PRIORITY_EMERGENCY_COUNT {
+                class = SpeechClass::Ordinary;
+            }
+        }
         // A group's rate is a large part of a budget, so rounding down would leave the line idle.
         let required_rate =
             if matches!(recipient, Recipient::ListenerGroup(_)) { rate / 2.0 } else { rate };
@@ -91,8 +104,10 @@ impl BurstTable {
                 || competing_rate == 0.0
         });
         let (decided_at, last_frame_at, sequence) = (now, now, stamp.sequence);
-        self.bursts
-            .insert(key, Burst { class, rate, is_admitted, decided_at, last_frame_at, sequence });
+        self.bursts.insert(
+            key,
+            Burst { class, is_emergency, rate, is_admitted, decided_at, last_frame_at, sequence },
+        );
         if let Some(budget) = budget.filter(|_| is_admitted) {
             self.shed_bursts(now, budget);
         }

@@ -30,3 +30,8 @@ only select too much, and the existing code still decides what matches.
 The index and the checkpoints were not enough for the third cause. A user who has been moved 48 times has a candidate in every twentieth segment, and a
 checkpoint for each would replay most of the log. So the replay now omits the moves, mutes, calls and sign-ins of other users. Their routes become wrong, but no conflict depends on them. If an operation that
 is kept then fails, the whole replay runs. A test compares the two replays on random logs with renames, removals, patches and pooled devices.
+
+## Explain at a past time
+
+With all of the above, `explain --at` still took 2.2 s. It lists the route's changes within 30 s of that time, and so replayed whatever else happened then, which at a shift change is
+everyone's move. It now omits other users' moves and mutes too. A rename, or a pooled device as one of the pair, still takes the exact replay.

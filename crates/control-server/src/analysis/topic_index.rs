@@ -6,10 +6,11 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use quayvox_control::{AuditRecord, AuditSegment, State};
-use quayvox_routing::{Change, EntityKind, NameKey, Operation};
+use quayvox_routing::{Change, EntityKind, NameKey, Operation, Revision};
 
 use super::holders::get_released_name;
 use super::segment_cache::SegmentCache;
+use crate::state::NodeState;
 
 /// Something that a segment can contain.
 #[derive(Hash)]
@@ -22,6 +23,7 @@ pub enum Topic {
     Patch(NameKey),
     /// An operation that may end the holding of a pooled device.
     Release,
+    Call,
     /// An operation that is not [`is_routine`].
     Structure,
     /// The removal of a channel whose record does not list the members.
@@ -47,12 +49,15 @@ impl Topic {
 /// Returns whether `operation` changes only the memberships, mute, call or holding of the users whom
 /// it involves. Nearly all of a log is of this kind.
 pub fn is_routine(operation: &Operation) -> bool {
+    is_member_edit(operation)
+        || is_call(operation)
+        || matches!(operation, Operation::SignIn(_) | Operation::SignOut(_))
+}
+
+/// Returns whether `operation` changes only a membership or the mute of one user.
+pub fn is_member_edit(operation: &Operation) -> bool {
     use Operation::*;
-    is_call(operation)
-        || matches!(
-            operation,
-            Join(_) | Leave(_) | Move(_) | Mute(_) | Unmute(_) | SignIn(_) | SignOut(_)
-        )
+    matches!(operation, Join(_) | Leave(_) | Move(_) | Mute(_) | Unmute(_))
 }
 
 pub fn is_call(operation: &Operation) -> bool {
@@ -82,7 +87,8 @@ fn visit_topics(record: &AuditRecord, mut visit: impl FnMut(Topic)) {
         list_defined_names(&operation).into_iter().map(Topic::Definition).for_each(&mut visit);
         let release = get_released_name(&operation).map(|_| Topic::Release);
         let structure = (!is_routine(&operation)).then_some(Topic::Structure);
-        release.into_iter().chain(structure).for_each(&mut visit);
+        let call = is_call(&operation).then_some(Topic::Call);
+        release.into_iter().chain(structure).chain(call).for_each(&mut visit);
         has_channel_removal |= matches!(operation, Operation::RemoveChannel(_));
     }
     match record.inverse.as_ref() {
@@ -96,6 +102,22 @@ fn visit_topics(record: &AuditRecord, mut visit: impl FnMut(Topic)) {
                 .map(Topic::from_user)
                 .for_each(visit)
         }
+    }
+}
+
+impl NodeState {
+    /// Returns whether the audit log has a record of each version after `revision`.
+    pub fn has_all_records_after(&self, revision: Revision) -> bool {
+        let segments = self.audit.get_segments().iter();
+        let sealed_counts =
+            segments.filter(|segment| segment.get_last_revision() > revision).map(|segment| {
+                segment.get_last_revision().version.0
+                    - segment.get_base_revision().max(revision).version.0
+            });
+        let tail =
+            self.audit.iter_selected(|_| false).filter(|later| later.get_revision() > revision);
+        revision.version.0 + sealed_counts.sum::<u64>() + tail.count() as u64
+            == self.snapshot.revision.version.0
     }
 }
 

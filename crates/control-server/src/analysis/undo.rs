@@ -29,7 +29,7 @@ pub fn translate_inverse(
     let revision = record.get_revision();
     let is_related =
         |operation: &Operation| list_defined_names(operation).iter().any(|key| names.contains(key));
-    if has_all_later_records(state, record)
+    if state.has_all_records_after(record.get_revision())
         && !iter_later_changes(state, record, names.iter().cloned().map(Topic::Definition))
             .any(|operations| operations.iter().any(is_related))
     {
@@ -42,20 +42,6 @@ pub fn translate_inverse(
     let ids = NameIds::from_operations(&snapshot, inverse);
     let mut translator = NameTranslator::new(ids, &state.snapshot);
     inverse.iter_mut().try_for_each(|operation| translator.translate_operation(operation))
-}
-
-/// Returns whether the audit log has a record of each version after `record`.
-fn has_all_later_records(state: &NodeState, record: &AuditRecord) -> bool {
-    let revision = record.get_revision();
-    let segments = state.audit.get_segments().iter();
-    let sealed_counts =
-        segments.filter(|segment| segment.get_last_revision() > revision).map(|segment| {
-            segment.get_last_revision().version.0
-                - segment.get_base_revision().max(revision).version.0
-        });
-    let tail = state.audit.iter_selected(|_| false).filter(|later| later.get_revision() > revision);
-    revision.version.0 + sealed_counts.sum::<u64>() + tail.count() as u64
-        == state.snapshot.revision.version.0
 }
 
 /// Yields the operations of each change after `record` that may have one of `topics`.
@@ -184,7 +170,7 @@ pub(super) fn replay_later_changes(
     let undone = UndoneChange { before, after: snapshot.clone(), affected };
     if allows_projection
         && record.get_revision().lineage == state.snapshot.revision.lineage
-        && has_all_later_records(state, record)
+        && state.has_all_records_after(record.get_revision())
         && let Ok(conflict) = replay_related_changes(state, &undone)
     {
         return Ok(conflict);

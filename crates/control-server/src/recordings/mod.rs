@@ -8,6 +8,7 @@ mod cutoffs;
 pub mod explanation;
 pub mod health;
 pub mod narrator;
+pub mod pair_replay;
 pub mod person_timeline;
 pub mod route_history;
 mod route_window;

@@ -42,7 +42,7 @@ pub fn find_record_time_ms(state: &NodeState, record: &AuditRecord) -> Option<i6
 pub struct Transition {
     /// The time of its request.
     pub time_ms: i64,
-    base: Revision,
+    pub base: Revision,
     pub revision: Revision,
     /// `None` for a restore.
     pub record: Option<Arc<AuditRecord>>,
@@ -71,8 +71,19 @@ impl Transition {
 }
 
 pub fn iter_transitions(state: &NodeState, after: Revision) -> impl Iterator<Item = Transition> {
-    let mut records =
-        state.audit.iter_from(after).filter(move |record| record.get_revision() > after).peekable();
+    iter_selected_transitions(state, after, |_| true)
+}
+
+/// Skips the changes in the segments that `is_selected` rejects.
+pub fn iter_selected_transitions(
+    state: &NodeState,
+    after: Revision,
+    is_selected: impl Fn(&quayvox_control::AuditSegment) -> bool,
+) -> impl Iterator<Item = Transition> {
+    let records = state
+        .audit
+        .iter_selected(move |segment| segment.get_last_revision() > after && is_selected(segment));
+    let mut records = records.filter(move |record| record.get_revision() > after).peekable();
     let mut restores = state.iter_restores().filter(move |restore| restore.0 > after).peekable();
     std::iter::from_fn(move || {
         let next = records.peek().map(|record| record.get_revision());

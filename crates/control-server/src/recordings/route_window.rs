@@ -8,7 +8,8 @@ use quayvox_protocol::access::VOICE_RETENTION;
 use quayvox_protocol::recording::{Coverage, Query};
 use quayvox_routing::{Channel, ChannelId, NodeId, Revision, Snapshot, Topology, UserId};
 
-use super::route_history::{MAX_APPLY_DELAY_MS, Transition, find_dated_revision, iter_transitions};
+use super::pair_replay::replay_pair;
+use super::route_history::{MAX_APPLY_DELAY_MS, Transition, find_dated_revision};
 use crate::analysis::explanation::explain_route;
 use crate::analysis::to_timestamp;
 use crate::state::NodeState;
@@ -43,7 +44,7 @@ impl RouteWindow {
         let first = find_dated_revision(state, interval.start)
             .or_else(|| Some(state.audit.iter().next()?.delta.get_base_revision()));
         let first = first.map_or(snapshot.revision, |first| first.min(snapshot.revision));
-        let mut snapshot =
+        let snapshot =
             state.snapshot_cache.rebuild_snapshot(state, first).unwrap_or(snapshot.clone());
         let (channels, heard_channels, changes, hearing) = Default::default();
         let topologies = vec![(snapshot.topology.clone(), interval.start..i64::MAX)];
@@ -57,10 +58,7 @@ impl RouteWindow {
             topologies,
         };
         let mut routed = window.add_snapshot(&snapshot, users, i64::MIN);
-        for transition in iter_transitions(state, snapshot.revision)
-            .take_while(|next| next.time_ms < interval.end)
-        {
-            snapshot = transition.apply_to_snapshot(state, &snapshot).unwrap_or(snapshot);
+        replay_pair(state, snapshot, (users, interval.end), |transition, snapshot| {
             if let Some((topology, held)) = window.topologies.last_mut()
                 && topology.revision != snapshot.topology.revision
             {
@@ -70,14 +68,14 @@ impl RouteWindow {
             }
             let before = std::mem::replace(
                 &mut routed,
-                window.add_snapshot(&snapshot, users, transition.time_ms),
+                window.add_snapshot(snapshot, users, transition.time_ms),
             );
             if let Some((before, after)) =
                 before.zip(routed.clone()).filter(|(before, after)| before != after)
             {
                 window.changes.push((transition, [before, after]));
             }
-        }
+        });
         window
     }
 

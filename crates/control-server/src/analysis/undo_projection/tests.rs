@@ -12,6 +12,7 @@ use crate::analysis::audit_filter::AuditFilter;
 use crate::analysis::audit_reader::{AuditCache, AuditReader};
 use crate::analysis::undo::replay_later_changes;
 use crate::audit_indexer::index_audit_log;
+use crate::recordings::pair_replay::replay_pair;
 
 const USER_COUNT: usize = 600;
 const CHANNEL_COUNT: usize = 30;
@@ -138,4 +139,41 @@ fn checkpoints_give_the_replayed_snapshots_and_ignore_a_replaced_history() {
     assert!(checkpoints.rebuild_snapshot(&state, Revision { lineage, version }).is_none());
     checkpoints.synchronize_with_log(&state, |_| None);
     assert_eq!(checkpoints.list_revisions(), []);
+}
+
+#[test]
+fn the_replay_of_a_pair_has_the_same_routes_as_a_whole_replay() {
+    let (state, _) = build_random_state(6, 4000);
+    let first =
+        state.rebuild_revision(state.audit.iter().nth(500).unwrap().get_revision()).unwrap();
+    let mut snapshots = vec![first.clone()];
+    for record in state.audit.iter().skip(501) {
+        snapshots.push(snapshots.last().unwrap().apply_delta(&record.delta).unwrap().snapshot);
+    }
+    let ids = Vec::from_iter(first.users.keys().copied());
+    for users in ids.chunks_exact(2).rev().step_by(4).map(|pair| [pair[0], pair[1]]) {
+        let describe_routes = |routes: &Snapshot| {
+            let views = users.map(|id| routes.build_view(id));
+            let channels = views.iter().flatten().flat_map(|view| view.iter_slices());
+            let channels = channels.map(|slice| {
+                let rights = users.map(|id| slice.get_speak_right(id));
+                (slice.id, slice.name.clone(), rights)
+            });
+            (
+                channels.collect::<Vec<_>>(),
+                views.map(|view| view.map(|view| view.user.name.clone())),
+            )
+        };
+        let mut expected = Vec::from_iter(
+            snapshots.iter().map(|routes| (routes.revision, describe_routes(routes))),
+        );
+        let mut replayed = vec![expected[0].clone()];
+        replay_pair(&state, first.clone(), (users, i64::MAX), |transition, routes| {
+            replayed.push((transition.revision, describe_routes(routes)))
+        });
+        for list in [&mut expected, &mut replayed] {
+            list.dedup_by(|later, earlier| later.1 == earlier.1);
+        }
+        assert_eq!(replayed, expected, "{users:?}");
+    }
 }

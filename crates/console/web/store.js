@@ -91,8 +91,11 @@ const collator = new Intl.Collator(undefined, { numeric: true });
 export const compareNames = (left, right) => collator.compare(left.name, right.name);
 
 /** @type {(channel: Channel) => number} */
-export const countOnlineMembers = ({ members }) =>
-  [...members].filter(({ id }) => store.presence.has(id)).length;
+export const countOnlineMembers = ({ members }) => {
+  let count = 0;
+  for (const { id } of members) count += Number(store.presence.has(id));
+  return count;
+};
 
 /** @type {(entity: Entity) => string} */
 export const getSiteName = ({ site }) => (site === null ? "" : store.sites[site]);

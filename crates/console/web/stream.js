@@ -100,7 +100,7 @@ async function readStream(origin) {
     if (candidate) controller.abort();
   }, PROBE_INTERVAL_MS);
   try {
-    const response = await sendRequest(`${origin}/v1/board?alert_changes=true`, {
+    const response = await sendRequest(`${origin}/v1/board?alert_changes=true&gzip=true`, {
       signal: controller.signal,
     });
     server.origin = origin;

@@ -7,15 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::Stream;
-use quayvox_api::types::{
-    Alert, BoardMessage, BoardQuery, ChannelRow, PresenceRow, UserRow, UserRowDetails,
-};
+use quayvox_api::types::{Alert, BoardMessage, ChannelRow, UserRow, UserRowDetails};
 use quayvox_routing::{Channel, ChannelId, Snapshot, User, UserId, UserKind};
 use tokio::sync::broadcast;
 use tokio::task::block_in_place;
 
 use crate::Server;
 use crate::http::{Caller, ConnectionCloser};
+use crate::soft_state::SoftState;
 use crate::state::NodeState;
 
 const FRAME_INTERVAL: Duration = Duration::from_millis(50);
@@ -74,7 +73,7 @@ impl Frame {
 #[derive(Default)]
 struct Contents {
     snapshot: Snapshot,
-    presence: Vec<PresenceRow>,
+    soft: SoftState,
     browser_channels: Vec<(UserId, ChannelId)>,
     /// `None` before the first frame.
     alerts: Option<Vec<Alert>>,
@@ -82,12 +81,12 @@ struct Contents {
 
 impl Contents {
     fn from_state(state: &NodeState) -> Self {
-        let (presence, alerts) = (state.soft.collect_presence(), Some(state.list_alerts()));
+        let (soft, alerts) = (state.soft.clone(), Some(state.list_alerts()));
         let browser_channels =
             Vec::from_iter(state.snapshot.iter_browser_users().filter_map(|user| {
                 Some((user.id, state.soft.sightings.find_sighting(user.id)?.selected_channel?))
             }));
-        Self { snapshot: state.snapshot.clone(), presence, browser_channels, alerts }
+        Self { snapshot: state.snapshot.clone(), soft, browser_channels, alerts }
     }
 
     fn build_message(&self, previous: &Self) -> BoardMessage {
@@ -131,16 +130,15 @@ impl Contents {
                 None => message.removed_users.push(id),
             }
         }
-        let mut old_rows = previous.presence.iter().peekable();
-        for row in &self.presence {
-            while let Some(old_row) = old_rows.next_if(|old_row| old_row.0 < row.0) {
-                message.offline_users.push(old_row.0);
-            }
-            if old_rows.next_if(|old_row| old_row.0 == row.0) != Some(row) {
-                message.presence.push(*row);
+        let mut users = self.soft.collect_changed_users(&previous.soft);
+        users.extend(affected.users.iter().filter(|id| previous.snapshot.users.contains_key(*id)));
+        for id in users {
+            match self.soft.find_presence(id) {
+                row if row == previous.soft.find_presence(id) => {}
+                Some(row) => message.presence.push(row),
+                None => message.offline_users.push(id),
             }
         }
-        message.offline_users.extend(old_rows.map(|old_row| old_row.0));
         message
     }
 }
@@ -239,7 +237,7 @@ pub async fn publish_frames(server: Arc<Server>) {
 /// when the node shuts down, and at a restore, which reassigns ids.
 pub fn open_stream(
     caller: Caller,
-    BoardQuery { alert_changes }: BoardQuery,
+    has_alert_changes: bool,
     connection: ConnectionCloser,
 ) -> impl Stream<Item = Result<Bytes, Infallible>> {
     let frames = caller.server.board.0.subscribe();
@@ -263,7 +261,7 @@ pub fn open_stream(
                 let line = match sent_lineage {
                     None => block_in_place(|| frame.snapshot.get_or_init(encode_snapshot).clone()),
                     Some(sent_lineage) => {
-                        (sent_lineage == lineage).then(|| frame.get_increment(alert_changes))?
+                        (sent_lineage == lineage).then(|| frame.get_increment(has_alert_changes))?
                     }
                 };
                 if !line.is_empty() {

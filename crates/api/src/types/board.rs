@@ -153,6 +153,9 @@ pub struct BoardQuery {
     /// Sends only the alerts that change, instead of all of them whenever one does.
     #[serde(default)]
     pub alert_changes: bool,
+    /// Uses `Content-Encoding: gzip`, with a flush after each line.
+    #[serde(default)]
+    pub gzip: bool,
 }
 
 /// It has either `id` or `ids`.

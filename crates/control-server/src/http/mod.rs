@@ -6,6 +6,7 @@ mod caller;
 mod confinement_tests;
 mod error;
 mod extract;
+pub mod gzip;
 mod json_limits;
 mod listener;
 mod session;

@@ -1,8 +1,9 @@
 //! Health, metrics and soft state. None of these endpoints needs a majority.
 
 use axum::Extension;
+use axum::body::Body;
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use jiff::Timestamp;
 use quayvox_api::types::*;
 use quayvox_node::monitoring::{Monitor, encode_metrics};
@@ -10,6 +11,7 @@ use quayvox_node::monitoring::{Monitor, encode_metrics};
 use super::prelude::*;
 use crate::history::RETENTION_S;
 use crate::http::ConnectionCloser;
+use crate::http::gzip::compress_stream;
 use crate::soft_state::HISTORY_DURATION_S;
 
 const DEFAULT_WINDOW_S: i64 = 3600;
@@ -94,6 +96,11 @@ async fn stream_board(
     Query(query): Query<BoardQuery>,
     Extension(connection): Extension<ConnectionCloser>,
 ) -> Response {
-    let body = axum::body::Body::from_stream(crate::board::open_stream(caller, query, connection));
-    ([(CONTENT_TYPE, "application/x-ndjson")], body).into_response()
+    let lines = crate::board::open_stream(caller, query.alert_changes, connection);
+    let content_type = (CONTENT_TYPE, "application/x-ndjson");
+    if query.gzip {
+        let body = Body::from_stream(compress_stream(lines));
+        return ([content_type, (CONTENT_ENCODING, "gzip")], body).into_response();
+    }
+    ([content_type], Body::from_stream(lines)).into_response()
 }

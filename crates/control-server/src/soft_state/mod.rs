@@ -9,10 +9,12 @@ mod sound_devices;
 mod tests;
 mod thread;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
 use jiff::Timestamp;
 use quayvox_api::types::PresenceRow;
@@ -32,7 +34,7 @@ pub use quality::{
 pub use thread::SoftStateThread;
 
 /// One headset's connection to one relay that hears it.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct ReportedSession {
     pub user: UserId,
     pub headset: HeadsetId,
@@ -219,33 +221,41 @@ impl SoftState {
         self.iter_sessions(user).any(|session| session.link.is_poor)
     }
 
-    /// Returns one row per online user, in id order.
-    pub fn collect_presence(&self) -> Vec<PresenceRow> {
-        let mut rows: Vec<PresenceRow> = Vec::new();
-        let sessions = self.sessions.values();
-        for session in sessions.filter(|session| self.relays.contains_key(&session.relay)) {
+    /// Returns `None` for a device, and for a user who is offline.
+    pub fn find_presence(&self, user: UserId) -> Option<PresenceRow> {
+        let is_device =
+            self.routes.users.get(&user).is_some_and(|user| user.kind == UserKind::Device);
+        let rows = self.iter_sessions(user).filter(|_| !is_device).map(|session| {
             let flags = u8::from(session.link.is_poor)
                 | u8::from(session.device_faults.is_microphone_lost) << 1
                 | u8::from(session.device_faults.is_earpiece_lost) << 2
                 | u8::from(session.link.is_first_lost) << 4
                 | u8::from(session.link.is_second_lost) << 5
                 | u8::from(session.link.has_power_save) << 6;
-            let kind = self.routes.users.get(&session.user).map(|user| (user.kind, user.holder));
-            let user = match kind {
-                Some((_, Some(holder))) if !session.is_locked => holder,
-                Some((UserKind::Device, _)) => continue,
-                _ => session.user,
-            };
             let channel = session.talk_channel.filter(|channel| channel.is_named());
-            rows.push(PresenceRow(user, session.site, flags, channel));
-        }
-        rows.sort_by_key(|row| row.0);
-        rows.dedup_by(|row, PresenceRow(user, _, flags, channel)| {
-            if row.0 == *user {
-                (*flags, *channel) = (*flags | row.2, channel.or(row.3));
-            }
-            row.0 == *user
+            PresenceRow(user, session.site, flags, channel)
         });
-        rows
+        rows.reduce(|first, next| PresenceRow(user, first.1, first.2 | next.2, first.3.or(next.3)))
+    }
+
+    /// Returns one row per online user, in id order.
+    pub fn collect_presence(&self) -> Vec<PresenceRow> {
+        let users = self.collect_changed_users(&Self::default());
+        users.into_iter().filter_map(|user| self.find_presence(user)).collect()
+    }
+
+    /// Returns each user whose sessions differ from those of `older`, at a cost in proportion to the
+    /// difference. It omits the users whom only a sign-in or a sign-out has changed.
+    pub fn collect_changed_users(&self, older: &Self) -> BTreeSet<UserId> {
+        let changed = older.sessions.diff(&self.sessions).map(|item| match item {
+            DiffItem::Add(key, _)
+            | DiffItem::Remove(key, _)
+            | DiffItem::Update { new: (key, _), .. } => key.0,
+        });
+        let relays = older.relay_headsets.iter().filter(|(relay, _)| {
+            self.relays.contains_key(*relay) != older.relays.contains_key(*relay)
+        });
+        let of_relays = relays.flat_map(|(_, headsets)| headsets).map(|(user, _)| *user);
+        changed.chain(of_relays).map(|user| self.routes.get_acting_user(user)).collect()
     }
 }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use quayvox_protocol::access::{AccessPoint, ListenerStatistics};
+use quayvox_protocol::access::{AccessPoint, Alert, AlertId, ListenerStatistics};
 use quayvox_protocol::distribution::SessionReports;
 use quayvox_routing::operation::{AddHeadset, AddNode};
 use quayvox_routing::{Lineage, Operation, Snapshot};
@@ -83,6 +83,47 @@ fn presence_flags_follow_device_faults() {
         fixture.send_report(2, SessionReport { device_faults, ..build_report(1) });
         assert_eq!(fixture.state.soft.collect_presence()[0].2, expected);
     }
+}
+
+#[test]
+fn changed_users_follow_reports_and_the_reachability_of_relays() {
+    let mut fixture = Fixture::new();
+    let mut apply_edit = |edit: fn(&mut Fixture)| {
+        let previous = fixture.state.soft.clone();
+        edit(&mut fixture);
+        let soft = &fixture.state.soft;
+        (soft.collect_changed_users(&previous).contains(&ANNA), soft.find_presence(ANNA).is_some())
+    };
+    assert_eq!(apply_edit(|fixture| fixture.send_report(1, build_report(2))), (false, true));
+    assert_eq!(apply_edit(|fixture| fixture.send_statistics(1, 90, 10)), (true, true));
+    assert_eq!(apply_edit(|fixture| fixture.state.soft.mark_unreachable(NodeId(3))), (false, true));
+    assert_eq!(apply_edit(|fixture| fixture.state.soft.mark_unreachable(NodeId(1))), (true, true));
+    assert_eq!(apply_edit(|fixture| fixture.state.soft.mark_unreachable(NodeId(2))), (true, false));
+    let restore_relay = |fixture: &mut Fixture| {
+        fixture.send_message(2, RelayToControl::Status(RelayReport::default()))
+    };
+    assert_eq!(apply_edit(restore_relay), (true, true));
+}
+
+#[test]
+fn an_open_alert_keeps_the_last_access_point_of_a_lost_sender() {
+    let mut fixture = Fixture::new();
+    let site = *fixture.state.snapshot.topology.sites.keys().next().unwrap();
+    let alert = Alert { id: AlertId { user: ANNA.0, nonce: 1 }, site: site.0, ..Alert::default() };
+    let access_point = Some(AccessPoint { bssid: 0x2a, signal_dbm: None });
+    let statistics = Some(ListenerStatistics { access_point, ..Default::default() });
+    let report = SessionReport { site: site.0, ..build_report(1) };
+    fixture.send_report(1, SessionReport { statistics, ..report });
+    for relay in 1..=2 {
+        fixture.send_report(relay, SessionReport { is_attached: false, ..report });
+    }
+    let state = &mut fixture.state;
+    assert_eq!(state.describe_alert_place(&alert), "North, access point 00:00:00:00:00:2a");
+    let place =
+        quayvox_control::Place { bssid: 0x2a, name: "Berth 3".into(), site: "North".into() };
+    state.replicated.places = [place].into_iter().collect();
+    assert_eq!(state.describe_alert_place(&alert), "North, Berth 3");
+    assert_eq!(state.describe_alert_place(&alert.into_acknowledged("Dora")), "North");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::relay_table::{MAX_UNANSWERED_COUNT, ROUND_INTERVAL};
 use super::session::SUSPICION_TIMEOUT;
 use super::{Connections, RelaySession};
 use crate::outputs::Outputs;
-use crate::repair::LineUse;
+use crate::repair::{CongestionLevel, LineUse};
 
 /// A primary and a standby.
 const ACTIVE_SESSION_COUNT: usize = 2;
@@ -28,9 +28,10 @@ const FAST_ROUND_COUNT: u32 = MAX_UNANSWERED_COUNT + 2;
 const SLOW_ROUND_INTERVAL_PER_RELAY: Duration = Duration::from_millis(100);
 const SLOW_ROUND_INTERVALS: [Duration; 2] =
     [Duration::from_millis(200), Duration::from_millis(500)];
-/// Once probes are answered, silent sessions have this long to answer too: if the link never failed,
-/// and after an outage, from which a whole cell may return together.
+/// Once probes are answered, silent sessions have this long to answer too: if the relays have
+/// probably failed, and if the link may have, from which a whole cell may return together.
 const SESSION_GRACES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(300)];
+const CONTENDED_SEARCH_DELAY: Duration = Duration::from_millis(250);
 /// A silent session that its relay has not reset is replaced after this long.
 const RECONNECT_DELAY: Duration = Duration::from_millis(1500);
 /// A starting headset waits this long for its first relay before it dials the second, and as long
@@ -93,8 +94,7 @@ impl Connections {
         self.iter_active().any(|session| {
             let round_trip = session.attach_round_trip.min(PING_INTERVAL / 2);
             let timeout = SUSPICION_TIMEOUT + round_trip.max(session.path.get_latest_round_trip());
-            !(session.is_draining || session.is_reset || session.path.has_failed())
-                && session.path.get_unanswered_duration(now) < timeout
+            session.may_answer() && session.path.get_unanswered_duration(now) < timeout
         })
     }
 
@@ -119,7 +119,11 @@ impl Connections {
             if self.search.is_none() {
                 self.relays.forget_refusals();
                 self.relays.forget_unanswered_probes();
-                self.search = Some(Search::new(now, true));
+                // On a contended link, a short silence is more likely collisions, which probes would add to.
+                let is_contended =
+                    self.link.was_contended && self.iter_active().any(RelaySession::may_answer);
+                let next_round_at = now + CONTENDED_SEARCH_DELAY * is_contended.into();
+                self.search = Some(Search { next_round_at, ..Search::new(now, true) });
             }
             self.list_replacements(now)
         } else {
@@ -136,11 +140,12 @@ impl Connections {
         let stall_times =
             self.relays.iter_attempts().filter_map(|(_, relay, _)| relay.get_stall_time());
         let round_at = self.search.as_ref().map(|search| search.next_round_at);
-        let suspicion_times =
-            self.iter_active().filter_map(|session| session.path.unanswered_since);
+        let suspect = self
+            .iter_active()
+            .find(|session| session.path.is_probing() && !session.path.is_silent(now));
         let race_at = self.search.as_ref().map(|search| search.started_at + RACE_DELAY);
         let times = stall_times.chain(round_at).chain(race_at).chain(self.turn_at);
-        let times = times.chain(suspicion_times.map(|_| now + ROUND_INTERVAL));
+        let times = times.chain(suspect.map(|_| now + ROUND_INTERVAL));
         times.filter(|time| *time > now).fold(now + PING_INTERVAL, Ord::min)
     }
 
@@ -292,7 +297,11 @@ impl Connections {
         if !(is_fallback || primary.path.is_synchronized()) {
             return;
         }
-        let period = self.compute_turn_period() / (1 + 2 * u32::from(is_fallback));
+        let period = match (is_fallback, self.get_plan().level) {
+            (true, _) => self.compute_turn_period() / 3,
+            (false, CongestionLevel::Clear) => self.compute_turn_period(),
+            (false, _) => self.compute_turn_period() * 2,
+        };
         let period = period.as_micros() as u64;
         let phase = self.ping_phase_micros * period / (2 * PING_INTERVAL.as_micros() as u64);
         let next_turn = now + Duration::from_micros(period - (now.as_micros() + phase) % period);
@@ -399,10 +408,7 @@ impl Connections {
 
     /// Returns whether silent sessions may still answer, because the cause was the link.
     fn awaits_sessions(&self, search: &Search) -> bool {
-        let may_answer = |session: &RelaySession| {
-            !(session.is_draining || session.is_reset || session.path.has_failed())
-        };
-        self.iter_active().any(may_answer)
+        self.iter_active().any(RelaySession::may_answer)
             && search.first_reply.is_none_or(|(time, grace)| search.replied_at - time < grace)
     }
 
@@ -442,15 +448,19 @@ impl Connections {
             return;
         }
         self.next_timeout = now;
-        let mut has_link_returned = false;
+        let mut is_in_grace = false;
+        // Had the relays failed, a dormant session would probably have brought a notice.
+        let is_link_suspect = self.get_plan().level > CongestionLevel::Clear
+            || self.sessions.iter().any(RelaySession::can_activate);
         if let Some(search) = self.search.as_mut().filter(|search| search.is_urgent) {
             let previous_at = std::mem::replace(&mut search.replied_at, now);
             let is_after_outage = now - previous_at > SLOW_ROUND_INTERVALS[1] + ROUND_INTERVAL * 2
                 || search.first_reply.is_none() && search.round_count > MAX_UNANSWERED_COUNT;
             if is_after_outage || search.first_reply.is_none() {
-                search.first_reply = Some((now, SESSION_GRACES[usize::from(is_after_outage)]));
-                has_link_returned = true;
+                let grace = SESSION_GRACES[usize::from(is_after_outage || is_link_suspect)];
+                search.first_reply = Some((now, grace));
             }
+            is_in_grace = search.first_reply.is_some_and(|(time, grace)| now - time < grace);
             if is_after_outage {
                 (search.round_count, search.next_round_at) = (1, now + ROUND_INTERVAL);
                 self.relays.forget_unanswered_probes();
@@ -463,7 +473,9 @@ impl Connections {
             if is_silent {
                 since.get_or_insert(now);
             }
-            if is_silent || has_link_returned && !session.is_dormant {
+            if (is_silent || is_in_grace && !session.is_dormant)
+                && now - session.path.last_ping_at >= SUSPICION_TIMEOUT
+            {
                 session.path.verify(now, Duration::ZERO);
             }
         }

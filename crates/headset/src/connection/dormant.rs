@@ -85,9 +85,11 @@ impl Connections {
             }
         } else if now - self.noticed_at >= NOTICE_LIFETIME {
             (self.noticed_at, self.fallback_allowed_at) = (now, now);
+            // The headsets of a cell get their notices together, so only a lossy link repeats its pings.
+            let duration = VERIFICATION_MARGIN * self.get_plan().has_measured_loss.into();
             for session in &mut self.sessions {
                 if !session.is_dormant {
-                    session.path.verify(now, VERIFICATION_MARGIN);
+                    session.path.verify(now, duration);
                 } else if session.site == self.sites.site && site != session.site {
                     // The notice of a nearer relay may have been lost.
                     session.path.advance_ping(now);
@@ -130,7 +132,7 @@ impl Connections {
             .node;
         self.iter_active_mut()
             .filter(|session| session.path.is_probing())
-            .for_each(|session| session.path.record_failure());
+            .for_each(|session| session.path.record_failure(now));
         self.activate_session(now, node, SessionMode::Active, outputs);
         self.relays.forget_refusals();
         None

@@ -45,6 +45,7 @@ pub(crate) struct LocalLink {
     pinged_at: LocalTime,
     /// `is_congested` at `datagram_at`, before a silence raised the level.
     pub(super) was_congested: bool,
+    pub(super) was_contended: bool,
     /// Of the latest pong or attachment at this site. It needs no synchronized clock.
     pub latest_round_trip: Duration,
 }
@@ -62,6 +63,7 @@ impl LocalLink {
             datagram_at: LocalTime::default(),
             pinged_at: LocalTime::default(),
             was_congested: false,
+            was_contended: false,
             latest_round_trip: Duration::ZERO,
         }
     }
@@ -218,7 +220,7 @@ impl LocalLink {
         if self.pinged_at <= self.datagram_at {
             self.pinged_at = now;
         }
-        if now < session.path.verified_until {
+        if now + PROBE_INTERVAL / 2 < session.path.verified_until {
             return PROBE_INTERVAL / 2;
         }
         let unanswered_duration = session.path.get_unanswered_duration(now);

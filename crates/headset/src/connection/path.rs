@@ -122,7 +122,8 @@ impl Path {
         self.announce_change(now);
     }
 
-    pub(super) fn record_failure(&mut self) {
+    pub(super) fn record_failure(&mut self, now: LocalTime) {
+        self.next_ping_at = now + PING_INTERVAL;
         self.consecutive_miss_count = MAX_MISS_COUNT;
     }
 

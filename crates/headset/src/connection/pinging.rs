@@ -82,6 +82,9 @@ impl Connections {
         self.record_link_activity(now);
         self.update_plan(now, false);
         self.link.was_congested = self.link.is_congested();
+        let plan = self.get_plan();
+        self.link.was_contended = self.link.controller.line == LineUse::Unused
+            && (plan.level > CongestionLevel::Clear || plan.has_hidden_peers);
     }
 
     /// Ends the probes' backoff if the link was silent.
@@ -391,6 +394,7 @@ impl Connections {
             if session.site != self.sites.site && !session.path.is_synchronized() {
                 timeout =
                     timeout.max((session.attach_round_trip * 2 / 3).min(MAX_LINE_RETRY_DELAY));
+                timeout = timeout.max(session.path.get_recent_round_trip() * 3 / 2);
             }
             session.path.record_ping(now, timeout, others);
             session.path.enqueue_ping();

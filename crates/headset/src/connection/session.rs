@@ -84,6 +84,11 @@ impl RelaySession {
         !(self.is_dormant || self.is_draining || self.path.is_silent(now))
     }
 
+    /// Returns false if the relay is known to stop, or to have stopped.
+    pub(super) fn may_answer(&self) -> bool {
+        !(self.is_draining || self.is_reset || self.path.has_failed())
+    }
+
     pub(super) fn can_activate(&self) -> bool {
         self.is_dormant && !self.is_reset
     }

@@ -13,7 +13,7 @@ mod transit_budget;
 use std::time::Duration;
 
 use quayvox_protocol::datagram::RepairPolicy;
-use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator};
+use quayvox_protocol::datagram::estimator::{DatagramCounts, LinkEstimator, Quantiles};
 use quayvox_protocol::time::LocalTime;
 
 pub(crate) use budget::Request;
@@ -42,6 +42,8 @@ pub(crate) enum LineUse {
 
 /// The mean duration of `RepairPlan::has_recent_overload`.
 const OVERLOAD_RECOVERY_TIME: Duration = Duration::from_secs(5);
+
+const MIN_LINE_NACK_DELAY_MICROS: u32 = 8000;
 
 pub(crate) struct RepairController {
     config: RepairConfig,
@@ -196,6 +198,14 @@ impl RepairController {
                 // The first of three frames has no time for a repair, unless listeners wait longer.
                 self.plan.policy.frames_per_datagram =
                     if self.plan.is_line_full { RepairPolicy::LINE_FRAMES_PER_DATAGRAM } else { 2 };
+                // A frame is overdue after the path's jitter, which is far less than its round trip.
+                let Quantiles { p10, p90, .. } = self.plan.round_trip;
+                let jitter_micros = (p90.saturating_sub(p10) / 2).as_micros() as u32;
+                if !self.plan.is_line_full {
+                    let delay_micros = &mut self.plan.policy.nack_delay_micros;
+                    *delay_micros = jitter_micros
+                        .clamp(MIN_LINE_NACK_DELAY_MICROS.min(*delay_micros), *delay_micros);
+                }
                 // A single round starts late enough not to request a frame that only waits for its batch.
                 if self.plan.is_line_full {
                     self.plan.nack_count = self.plan.nack_count.min(1);

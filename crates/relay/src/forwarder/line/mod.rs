@@ -39,6 +39,8 @@ const HEADSET_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TRIP_WINDOW: Duration = Duration::from_secs(30);
 /// If the best round trips of two sessions differ by more, one of them started behind a queue.
 const QUEUED_ROUND_TRIP_EXCESS: Duration = Duration::from_millis(40);
+/// Three such sessions in close succession exceed it.
+const MAX_QUEUED_SESSION_SCORE: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LineId {
@@ -67,6 +69,8 @@ pub(super) struct Line {
     padding_credit: (LocalTime, f32),
     headset_sampled_at: LocalTime,
     least_round_trip: Option<(Duration, LocalTime)>,
+    /// A leaky count of the samples of sessions that started behind a queue.
+    queued_session_score: u8,
     /// The highest level since `Lines::take_levels`.
     peak_level: LineLevel,
 }
@@ -175,9 +179,13 @@ impl Line {
         }
         self.least_round_trip.take_if(|(least, time)| round_trip <= *least || *time < valid_from);
         let (least, _) = *self.least_round_trip.get_or_insert((round_trip, now));
+        // A new session's only round trip may have been delayed on its Wi-Fi.
+        let step = if round_trip > least + max_excess { 2 } else { -1 };
+        self.queued_session_score = self.queued_session_score.saturating_add_signed(step);
         if round_trip <= least + FRAME_DURATION / 2 {
             self.record_sample(now, sample);
-        } else if round_trip > least + max_excess {
+        } else if step > 0 && self.queued_session_score > MAX_QUEUED_SESSION_SCORE {
+            self.queued_session_score = 0;
             self.estimator.limit_line(now);
         }
     }

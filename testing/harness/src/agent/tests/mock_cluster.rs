@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use quayvox_headset::Headset;
 use quayvox_protocol::access::{Attached, HeadsetMessage, RelayMessage};
-use quayvox_protocol::datagram::{DatagramWriter, Frame, Link, Pong, Record, SessionAddress};
+use quayvox_protocol::datagram::{
+    DatagramWriter, Frame, LineProbe, Link, Pong, Record, SessionAddress,
+};
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, TransportCommand, TransportEvent, VoiceKeys};
@@ -171,6 +173,10 @@ impl MockCluster {
     }
 
     fn forward_datagram(&mut self, index: usize, datagram: &mut [u8]) {
+        if let Some(probe) = LineProbe::parse(datagram) {
+            let reply = LineProbe { is_reply: true, ..probe }.encode();
+            return self.packets.push(self.now, (index, Packet::Downlink(reply[..].into())));
+        }
         let now = self.get_relay_time();
         let Ok(opened) = self.clients[index].session.as_mut().unwrap().open(now, datagram) else {
             return;

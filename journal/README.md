@@ -61,6 +61,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Why a stall of 180 ms gave gaps of 600 ms](host-stall.md)
 - [Confining bad input and side output](fault-confinement.md)
 - [The relay's fast path](relay-fast-path.md)
+- [A standby covers the primary's stalls](hedging.md)
 
 ## Links and loss repair
 

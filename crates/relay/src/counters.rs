@@ -66,6 +66,10 @@ pub enum Counter {
     NacksSent,
     /// Times that a relay of this site was found to have failed.
     Takeovers,
+    /// Times that a relay of this site was found to have stalled.
+    PeerStalls,
+    /// Frames that this relay sent as a standby, because the primary had stalled before them.
+    HedgedFrames,
     /// Datagrams passed on between two relays that do not reach each other.
     DetourDatagramsCarried,
 }

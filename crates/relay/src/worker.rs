@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quayvox_protocol::datagram::{
     CaptureTime, Delivery, Frame, FrameId, Link, MAX_PAYLOAD_SIZE, Stamp, SupervisionRecord,
@@ -266,10 +267,7 @@ pub(crate) enum Transfer {
     /// To the trunk worker: speech depends on this peer, so detect its failure quickly.
     MonitorPeer(NodeId),
     /// From the trunk worker, after each change and periodically.
-    PeerHealth {
-        node: NodeId,
-        has_failed: bool,
-    },
+    PeerHealth(NodeId, PeerHealth),
     /// From the trunk worker, after each change and periodically: whether all trunks are down.
     Isolation(bool),
     /// To the trunk worker, periodically: dormant sessions name this relay.
@@ -279,6 +277,29 @@ pub(crate) enum Transfer {
         node: NodeId,
         is_silent: bool,
     },
+}
+
+/// What the trunk worker knows about a relay of this site.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PeerHealth {
+    pub condition: Condition,
+    /// When the peer was last known to run.
+    pub silent_since: LocalTime,
+    /// See `Heartbeat::stall_cost_millis`.
+    pub stall_cost: Duration,
+}
+
+/// In ascending severity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Condition {
+    #[default]
+    Running,
+    /// Its next datagram is overdue. Its standbys serve the headsets for which that is cheap.
+    Stalled,
+    /// Its standbys serve all of its headsets.
+    Silent,
+    /// They also tell the headsets, which then choose another primary.
+    Failed,
 }
 
 /// A set of trunk paths.

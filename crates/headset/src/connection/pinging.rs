@@ -150,6 +150,7 @@ impl Connections {
         let ping_sent_at = LocalTime::from_micros(pong.ping_sent_at_micros);
         // After a stall, both relays answer a run of probes at once; only the first reply is a sample.
         if session.site == self.sites.serving_site
+            && !pong.follows_stall
             && (self.primary == Some(session.node) || !session.is_slow())
             && self.last_pong_at.is_none_or(|pong_at| ping_sent_at >= pong_at)
         {
@@ -157,6 +158,7 @@ impl Connections {
         }
         // A reply that a later ping's has overtaken shows a slow relay, not a slow link.
         if session.site == self.sites.site
+            && !pong.follows_stall
             && self
                 .last_pong_at
                 .is_none_or(|pong_at| ping_sent_at + link.latest_round_trip >= pong_at)

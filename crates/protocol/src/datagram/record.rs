@@ -22,6 +22,7 @@ const SUPERVISION_KIND: u8 = 9;
 const PADDING_KIND: u8 = 10;
 const NOT_FORWARDED_KIND: u8 = 11;
 const WARNING_KIND: u8 = 12;
+const REDIRECT_KIND: u8 = 15;
 const CONTINUATION_KIND: u8 = 19;
 const LINK_USE_KIND: u8 = 20;
 const CHALLENGE_KIND: u8 = 21;
@@ -29,6 +30,9 @@ const VIEW_KIND: u8 = 30;
 const TALKER_NAME_KIND: u8 = 31;
 /// Kinds from this one up belong to the trunk protocol.
 pub const MIN_EXTENSION_KIND: u8 = 128;
+
+/// See `Record::Redirect`. They last until a silent relay counts as failed.
+pub const REDIRECTED_FRAME_COUNT: u32 = 7;
 
 const PREFIX_SIZE: usize = 2;
 /// The greatest encoded size of a ping, which is the largest fixed record.
@@ -63,6 +67,9 @@ pub enum Record<'a> {
     Padding(u8),
     /// To a talker: the relay left this frame out, so the user is not heard.
     NotForwarded(FrameId),
+    /// To a talker: its other relay has stalled, so `REDIRECTED_FRAME_COUNT` frames from this one
+    /// on go to the sender. That includes those that have left already.
+    Redirect(FrameId),
     LinkUse(LinkUse),
     /// The only record that a relay sends to a headset's new address. The datagram's `sent_at` is a
     /// token, which the `Clock` record of the next ping returns.
@@ -99,6 +106,7 @@ impl<'a> Record<'a> {
             Self::Supervision(body) => (SUPERVISION_KIND, body.len()),
             Self::Padding(size) => (PADDING_KIND, usize::from(*size)),
             Self::NotForwarded(_) => (NOT_FORWARDED_KIND, MAX_FIXED_BODY_SIZE),
+            Self::Redirect(_) => (REDIRECT_KIND, MAX_FIXED_BODY_SIZE),
             Self::Pong(_) => (PONG_KIND, MAX_FIXED_BODY_SIZE),
             Self::View(body) => (VIEW_KIND, body.len()),
             Self::TalkerName(_, name) => {
@@ -110,7 +118,9 @@ impl<'a> Record<'a> {
         let mut output = buffer.get_mut(PREFIX_SIZE..PREFIX_SIZE + max_body_size)?;
         match self {
             Self::Frame(frame) => frame.encode(&mut output),
-            Self::Nack(id) | Self::End(id) | Self::NotForwarded(id) => id.encode(&mut output),
+            Self::Nack(id) | Self::End(id) | Self::NotForwarded(id) | Self::Redirect(id) => {
+                id.encode(&mut output)
+            }
             Self::Clock(echo) => {
                 output.put_u64(echo.sent_at_micros);
                 output.put_u64(echo.received_at_micros);
@@ -155,6 +165,7 @@ impl<'a> Record<'a> {
             OVERLOADED_KIND => Self::Overloaded,
             SUPERVISION_KIND => Self::Supervision(body),
             PADDING_KIND => Self::Padding(body.len() as u8),
+            REDIRECT_KIND => Self::Redirect(FrameId::decode(&mut body)?),
             NOT_FORWARDED_KIND => Self::NotForwarded(FrameId::decode(&mut body)?),
             VIEW_KIND => Self::View(body),
             TALKER_NAME_KIND => Self::TalkerName(

@@ -1,5 +1,7 @@
 //! The record that proves a trunk's liveness.
 
+use std::time::Duration;
+
 use prost::Message;
 
 use crate::access::WireRevision;
@@ -45,11 +47,25 @@ pub struct Heartbeat {
     /// so it sends its frames for that site to the sender too.
     #[prost(bool, tag = "15")]
     pub requests_frames: bool,
+    /// At the fast rate within a site, the sender's next datagram follows within this time. 0 gives
+    /// no such bound.
+    #[prost(uint32, tag = "11")]
+    pub max_silence_millis: u32,
+    /// The time that the sender has recently lost in stalls.
+    #[prost(uint32, tag = "12")]
+    pub stall_cost_millis: u32,
+    /// The sender takes the recipient for stalled, and redirects its talkers.
+    #[prost(bool, tag = "13")]
+    pub covers_stall: bool,
 }
 
 impl Heartbeat {
     pub const RECORD_KIND: u8 = MIN_EXTENSION_KIND;
-    const MAX_SIZE: usize = 64;
+    const MAX_SIZE: usize = 80;
+
+    pub fn get_max_silence(&self) -> Option<Duration> {
+        (self.max_silence_millis > 0).then(|| Duration::from_millis(self.max_silence_millis.into()))
+    }
 
     /// Returns false if the record does not fit.
     pub fn write_record(&self, writer: &mut DatagramWriter<'_>) -> bool {

@@ -104,6 +104,7 @@ fn create_records(values: [u64; 12], payload: &[u8]) -> Vec<Record<'_>> {
         Record::Supervision(payload),
         Record::Padding(k as u8),
         Record::NotForwarded(stamp.get_id()),
+        Record::Redirect(stamp.get_id()),
         Record::Clock(ClockEcho { sent_at_micros: values[2], received_at_micros: values[3] }),
         Record::Ping(Ping {
             primary: NodeId(f),
@@ -119,6 +120,7 @@ fn create_records(values: [u64; 12], payload: &[u8]) -> Vec<Record<'_>> {
             expected_count: i,
             is_isolated: get_flag(7),
             defers_standby: get_flag(8),
+            follows_stall: get_flag(9),
             routed_frame_count: j,
             session_count: f,
         }),

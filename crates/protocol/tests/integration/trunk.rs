@@ -73,6 +73,9 @@ fn the_largest_heartbeat_fits() {
     let heartbeat = Heartbeat {
         requests_keep_alives: true,
         requests_frames: true,
+        max_silence_millis: u32::MAX,
+        stall_cost_millis: u32::MAX,
+        covers_stall: true,
         requests_copies: true,
         revision: Some(Revision::new(u32::MAX, u64::MAX).into()),
         is_current: true,

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
 
-/// With one uplink copy, the gap at a crash lasts until this detection.
+use crate::worker::Condition;
+
 pub(super) const MESH_FAST_INTERVAL: Duration = Duration::from_millis(10);
 /// The second ingress already carries each frame, so no gap waits for this detection.
 pub(super) const REMOTE_FAST_INTERVAL: Duration = Duration::from_millis(100);
@@ -15,6 +16,8 @@ pub(super) const REMOTE_FAST_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(20);
 /// The silence that counts as a failure, in fast intervals.
 const MISSED_HEARTBEAT_COUNT: u32 = 3;
+/// Standbys cover a shorter silence, and a failure makes the peer's headsets leave it.
+const MIN_FAILURE_SILENCE: Duration = Duration::from_millis(120);
 /// The heartbeat interval of a monitoring relay, and the shortest of a trunk that is down.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,9 +41,12 @@ pub(super) struct FailureDetector {
     /// When the peer expects the next datagram, if it requests keep-alives.
     keep_alive_at: Option<LocalTime>,
     is_receiving: bool,
+    /// What the stall detector has concluded from the current silence.
+    pub silence_condition: Condition,
     pub last_received: LocalTime,
     last_heartbeat_sent: LocalTime,
     monitored_since: LocalTime,
+    restarted_at: LocalTime,
     monitored_until: LocalTime,
     fast_rate_until: LocalTime,
 }
@@ -55,9 +61,11 @@ impl FailureDetector {
             watched_until: now,
             keep_alive_at: None,
             is_receiving: false,
+            silence_condition: Condition::Running,
             last_received: now,
             last_heartbeat_sent: now,
             monitored_since: now,
+            restarted_at: now,
             monitored_until: now,
             // Gives the link's clock its first samples.
             fast_rate_until: now + PROBE_INTERVAL,
@@ -76,8 +84,17 @@ impl FailureDetector {
         now < self.monitored_until
     }
 
+    pub fn has_fast_rate(&self, now: LocalTime) -> bool {
+        now < self.fast_rate_until
+    }
+
+    /// Returns the time from which the silence of a monitored peer counts.
+    pub fn get_silence_start(&self) -> LocalTime {
+        self.last_received.max(self.monitored_since + self.round_trip)
+    }
+
     pub fn record_datagram(&mut self, now: LocalTime, round_trip: Duration) {
-        self.is_receiving = true;
+        (self.is_receiving, self.silence_condition) = (true, Condition::Running);
         self.last_received = now;
         self.round_trip = round_trip;
     }
@@ -101,15 +118,15 @@ impl FailureDetector {
     pub fn renew_monitoring(&mut self, now: LocalTime) -> bool {
         let was_off = !self.is_monitoring(now);
         if was_off {
-            self.restart_timeout(now);
+            (self.monitored_since, self.restarted_at) = (now, now);
         }
         self.monitored_until = now + LEASE_DURATION + self.round_trip;
         was_off
     }
 
-    /// Disregards the silence up to `now`.
+    /// Gives the peer new time to be heard before it counts as failed.
     pub fn restart_timeout(&mut self, now: LocalTime) {
-        self.monitored_since = now;
+        self.restarted_at = now;
     }
 
     pub fn check_silence(&mut self, now: LocalTime) {
@@ -155,10 +172,11 @@ impl FailureDetector {
 
     fn get_silence_deadline(&self, now: LocalTime) -> LocalTime {
         if self.is_monitoring(now) {
-            self.last_received.max(self.monitored_since + self.round_trip)
-                + self.fast_interval * MISSED_HEARTBEAT_COUNT
+            let timeout = self.fast_interval * MISSED_HEARTBEAT_COUNT;
+            (self.get_silence_start() + timeout.max(MIN_FAILURE_SILENCE))
+                .max(self.restarted_at + self.round_trip + timeout)
         } else {
-            (self.last_received + IDLE_TIMEOUT).max(self.monitored_since + LEASE_DURATION)
+            (self.last_received + IDLE_TIMEOUT).max(self.restarted_at + LEASE_DURATION)
         }
     }
 
@@ -168,7 +186,7 @@ impl FailureDetector {
         let is_overdue = is_monitoring
             && self.is_receiving
             && self.get_silence(now) > self.fast_interval * 3 / 2;
-        let interval = if now < self.fast_rate_until || is_overdue {
+        let interval = if self.has_fast_rate(now) || is_overdue {
             self.fast_interval
         } else if is_monitoring || self.is_suspecting(now) {
             PROBE_INTERVAL

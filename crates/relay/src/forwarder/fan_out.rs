@@ -7,8 +7,10 @@ use quayvox_protocol::datagram::{
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::Verdict;
+use smallvec::SmallVec;
 
 use super::cache::FrameHandle;
+use super::hedge::should_cover;
 use super::held_frames::HeldFrame;
 use super::hold::FrameTiming;
 use super::load::LoadLevel;
@@ -20,8 +22,8 @@ use super::trunk_table::OutgoingFrame;
 use super::{Forwarder, supervision};
 use crate::DropReason;
 use crate::worker::{
-    LineLevel, Observation, Origin, Paths, SpeechClass, StoredFrame, TRUNK_WORKER, Transfer,
-    TrunkId,
+    Condition, LineLevel, Observation, Origin, Paths, SpeechClass, StoredFrame, TRUNK_WORKER,
+    Transfer, TrunkId,
 };
 
 /// A talker who is left out is told so for one in this many frames.
@@ -156,7 +158,7 @@ impl Forwarder {
                 }
                 let handle = self.cache.insert(now, frame, self.snapshot.revision)?;
                 self.liveness.schedule_sweep(now);
-                self.queue_for_listeners(now, frame, handle);
+                self.queue_for_listeners(now, frame, handle, origin.mesh_source.is_some());
                 self.propagate_frame(now, handle, origin, is_from_network, true);
                 Ok(())
             }
@@ -273,7 +275,13 @@ impl Forwarder {
         }
     }
 
-    fn queue_for_listeners(&mut self, now: LocalTime, frame: &StoredFrame, handle: FrameHandle) {
+    fn queue_for_listeners(
+        &mut self,
+        now: LocalTime,
+        frame: &StoredFrame,
+        handle: FrameHandle,
+        is_from_mesh: bool,
+    ) {
         let route = &frame.stamp.route;
         let audience = find_audience(&self.table.channels, &self.table.user_sessions, route);
         let Some((indices, speech_class)) = audience else { return };
@@ -287,6 +295,8 @@ impl Forwarder {
         let mut timing = FrameTiming::new(now, frame, deadline, speech_class);
         let routed_frame_count = self.cache.advance_burst(handle, &frame.stamp);
 
+        self.standby_log.remove_old_records(now);
+        let mut talker_indices = SmallVec::<[u32; 2]>::new();
         let (mut remote_admission, mut is_shed) = (None, false);
         for &index in indices {
             let line_level = self.table.listeners[index as usize].remote_site.map_or(
@@ -311,17 +321,7 @@ impl Forwarder {
                 listener.priority_speech_until = now + Deadline::CrossSite.get_duration();
             }
             if !route.addresses_listener(listener.user, true) {
-                // A talker's standby requests the next frame if the primary fails to pass it on.
-                if let Some(partner) = listener.partner.filter(|_| !listener.is_primary)
-                    && let Some(session) = &mut self.table.sessions[index as usize]
-                {
-                    self.partners.check_failure(now, partner);
-                    self.nack_timers.expect_successor(
-                        (index, session),
-                        &frame.stamp,
-                        frame.capture,
-                    );
-                }
+                talker_indices.push(index);
                 continue;
             }
             if route.channel.is_alert() {
@@ -338,14 +338,13 @@ impl Forwarder {
                 is_shed |= listener.is_primary;
                 continue;
             }
+            let condition = (listener.partner.filter(|_| !listener.is_primary))
+                .map_or(Condition::Running, |partner| self.partners.check_condition(now, partner));
             let delivery = if listener.is_primary {
                 listener.routed_frame_count =
                     listener.routed_frame_count.wrapping_add(routed_frame_count);
                 Delivery::First
-            } else if listener
-                .partner
-                .is_some_and(|partner| self.partners.check_failure(now, partner))
-            {
+            } else if should_cover(now, condition, listener, &self.scheduler) {
                 Delivery::Takeover
             } else {
                 Delivery::Second
@@ -371,6 +370,10 @@ impl Forwarder {
             } else {
                 required_count
             };
+            if copy_count == 0 && listener.remote_site.is_none() {
+                let held_until = listener.hold_planner.plan_hold(now, &timing, None);
+                self.standby_log.push_frame(index, handle, held_until.unwrap_or(now));
+            }
             for copy_index in 0..copy_count {
                 let listener = (index, &mut *listener);
                 self.counters.count_error(if copy_index < required_count {
@@ -381,6 +384,9 @@ impl Forwarder {
                     self.scheduler.push_record(now, TrafficClass::Copy, listener, record)
                 });
             }
+        }
+        for index in talker_indices {
+            self.await_next_frame(now, index, frame, is_from_mesh);
         }
         if is_shed {
             self.report_shed_frame(now, &frame.stamp);

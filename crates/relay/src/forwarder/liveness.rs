@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use quayvox_protocol::access::{DORMANT_SESSION_TIMEOUT, PRESENCE_TIMEOUT, SESSION_TIMEOUT};
-use quayvox_protocol::datagram::SessionMode;
+use quayvox_protocol::datagram::{FRAME_DURATION, REDIRECTED_FRAME_COUNT, SessionMode};
 use quayvox_protocol::distribution::STATUS_INTERVAL;
+use quayvox_protocol::machine::Timed;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::NodeId;
 
@@ -12,12 +13,16 @@ use super::Forwarder;
 use super::failure_detector::MESH_FAST_INTERVAL;
 use super::stall_monitor::StallMonitor;
 use crate::Counter;
-use crate::worker::{Observation, TRUNK_WORKER, Transfer, TrunkState, WorkerTraffic};
+use crate::worker::{
+    Condition, Observation, PeerHealth, TRUNK_WORKER, Transfer, TrunkState, WorkerTraffic,
+};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const TALK_TIMEOUT: Duration = Duration::from_millis(150);
 /// A timer this late means that this process did not run, so its peers' silence proves nothing.
 const STALL_THRESHOLD: Duration = MESH_FAST_INTERVAL;
+/// The longest that the input of a stall may take to handle, before it shows an overload.
+const MAX_CATCH_UP_TIME: Duration = Duration::from_millis(30);
 const MIN_HEADSET_SILENCE: Duration = Duration::from_millis(30);
 /// The headsets count as lost after this many expected datagrams fail to arrive.
 const MISSED_DATAGRAM_COUNT: u32 = 16;
@@ -33,10 +38,18 @@ pub(super) struct Liveness {
     pub stalls: StallMonitor,
     /// See `Pong::session_count`.
     pub session_count: u32,
+    /// `StallMonitor::get_cost` at the last sweep.
+    pub reported_stall_cost: Duration,
     /// A frame from another site has arrived since the last sweep.
     pub is_ingress: bool,
     /// `None` while no headset is reachable, and on forwarders that send no heartbeats.
     headset_timeout: Option<Duration>,
+    /// Until then, a backlog of input is that of a stall.
+    pub catch_up_until: LocalTime,
+    /// The time of the latest input, output or timer.
+    active_at: LocalTime,
+    /// Until then, this relay's talkers may send to their standbys.
+    redirected_until: LocalTime,
     sweep_at: Option<LocalTime>,
     /// When a remote peer, and a mesh peer, may next be reported only for being ahead.
     revision_report_times: [LocalTime; 2],
@@ -51,7 +64,7 @@ impl Liveness {
 
     fn get_headset_deadline(&self) -> Option<LocalTime> {
         let timeout = self.headset_timeout.filter(|_| !self.has_lost_headsets)?;
-        Some(self.last_headset_datagram + timeout)
+        Some(self.last_headset_datagram.max(self.redirected_until) + timeout)
     }
 
     pub fn get_next_deadline(&self) -> Option<LocalTime> {
@@ -60,8 +73,26 @@ impl Liveness {
 }
 
 impl Forwarder {
+    /// Keeps the queues that a stall leaves from counting as an overload, for which listeners would
+    /// give up most of their repair for seconds.
+    #[inline]
+    pub(super) fn record_activity(&mut self, now: LocalTime) {
+        let previous = std::mem::replace(&mut self.liveness.active_at, now);
+        if now > previous + STALL_THRESHOLD {
+            let due_at =
+                if self.scheduler.is_empty() { self.poll_timeout() } else { Some(previous) };
+            let stall = now - due_at.unwrap_or(now).max(previous);
+            self.scheduler.discount_stall(stall);
+            self.liveness.catch_up_until = now + stall.min(MAX_CATCH_UP_TIME);
+        }
+    }
+
     pub(super) fn process_liveness_timers(&mut self, now: LocalTime) {
-        let deadlines = [self.liveness.get_next_deadline(), self.trunks.get_next_deadline()];
+        let deadlines = [
+            self.liveness.get_next_deadline(),
+            self.trunks.get_next_deadline(),
+            self.get_stall_deadline(),
+        ];
         let Some(deadline) = deadlines.into_iter().flatten().min().filter(|at| *at <= now) else {
             return;
         };
@@ -83,6 +114,7 @@ impl Forwarder {
         while let Some(index) = self.trunks.run_due_timer(now) {
             self.report_trunk_changes(now, index);
         }
+        self.process_stall_timers(now);
     }
 
     pub(super) fn record_headset_datagram(&mut self, now: LocalTime) {
@@ -104,6 +136,7 @@ impl Forwarder {
         });
         self.report_send_rate(now);
         self.renew_watches(now);
+        self.liveness.reported_stall_cost = self.liveness.stalls.get_cost(now);
         if !self.cache.is_empty()
             || !self.dormant.is_empty()
             || !self.lines.is_empty()
@@ -120,14 +153,12 @@ impl Forwarder {
         if std::mem::take(&mut self.liveness.is_ingress) {
             self.trunks.monitor_mesh(now, 1);
         }
-        if self.worker_count > 1 {
-            // Repeated, because the shell may drop messages between forwarders.
-            for position in 0..self.trunks.get_mesh_indices().len() {
-                let trunk = &self.trunks.trunks[self.trunks.get_mesh_indices()[position]];
-                self.publish_peer_health(now, trunk.id.node, trunk.has_peer_failed());
-            }
-            self.broadcast_transfer(Transfer::Isolation(self.partners.is_isolated));
+        // Repeated, because stall costs change, and the shell may drop messages between forwarders.
+        for position in 0..self.trunks.get_mesh_indices().len() {
+            let trunk = &self.trunks.trunks[self.trunks.get_mesh_indices()[position]];
+            self.publish_peer_health(now, trunk.id.node, trunk.get_peer_health());
         }
+        self.broadcast_transfer(Transfer::Isolation(self.partners.is_isolated));
     }
 
     fn report_send_rate(&mut self, now: LocalTime) {
@@ -193,11 +224,15 @@ impl Forwarder {
     pub(super) fn report_trunk_changes(&mut self, now: LocalTime, index: usize) {
         self.trunks.update_detour(index);
         let trunk = &mut self.trunks.trunks[index];
-        let (node, state, has_failed) = (trunk.id.node, trunk.get_state(), trunk.has_peer_failed());
+        let (node, state, health) = (trunk.id.node, trunk.get_state(), trunk.get_peer_health());
+        self.stall_detector.add_trunk(now, index, trunk);
+        if trunk.heartbeat.covers_stall && health.condition == Condition::Running {
+            self.liveness.redirected_until = now + FRAME_DURATION * (REDIRECTED_FRAME_COUNT + 1);
+        }
         let is_mesh = trunk.remote_site.is_none();
         let previous_state = trunk.reported_state;
-        if is_mesh && trunk.reported_failure.replace(has_failed) != Some(has_failed) {
-            self.publish_peer_health(now, node, has_failed);
+        if is_mesh && trunk.reported_condition.replace(health.condition) != Some(health.condition) {
+            self.publish_peer_health(now, node, health);
             self.check_watches(now);
         }
         if self.is_report_due(now, is_mesh, previous_state, state) {
@@ -234,10 +269,28 @@ impl Forwarder {
         is_due
     }
 
-    pub(super) fn publish_peer_health(&mut self, now: LocalTime, node: NodeId, has_failed: bool) {
-        self.counters
-            .add(Counter::Takeovers, self.partners.set_health(now, node, has_failed).into());
-        self.broadcast_transfer(Transfer::PeerHealth { node, has_failed });
+    pub(super) fn publish_peer_health(&mut self, now: LocalTime, node: NodeId, health: PeerHealth) {
+        match (self.apply_peer_health(now, node, health), health.condition) {
+            (previous, current) if current <= previous => {}
+            (_, Condition::Failed) => self.counters.increment(Counter::Takeovers),
+            (Condition::Running, _) => self.counters.increment(Counter::PeerStalls),
+            _ => {}
+        }
+        self.broadcast_transfer(Transfer::PeerHealth(node, health));
+    }
+
+    /// Returns the peer's previous condition.
+    pub(super) fn apply_peer_health(
+        &mut self,
+        now: LocalTime,
+        node: NodeId,
+        health: PeerHealth,
+    ) -> Condition {
+        let (index, previous) = self.partners.set_health(now, node, health);
+        if previous < health.condition && health.condition < Condition::Failed {
+            self.cover_stall(now, (index, health.condition), health.silent_since);
+        }
+        previous
     }
 
     pub(super) fn update_isolation(&mut self, now: LocalTime) {

@@ -238,6 +238,15 @@ impl Scheduler {
         Some((index, class))
     }
 
+    /// Excludes `stall`, in which the worker did not run, from each queue's delay.
+    pub fn discount_stall(&mut self, stall: Duration) {
+        self.queues.iter_mut().flatten().for_each(|(_, queued_at)| *queued_at += stall);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.non_empty_mask == 0
+    }
+
     /// Yields the first `count` sessions of each queue.
     pub fn iter_next_sessions(&self, count: usize) -> impl Iterator<Item = u32> {
         self.queues.iter().flat_map(move |queue| queue.iter().take(count)).map(|(index, _)| *index)

@@ -6,35 +6,67 @@ use std::time::Duration;
 use quayvox_protocol::datagram::Deadline;
 use quayvox_protocol::time::LocalTime;
 
+use super::failure_detector::MESH_FAST_INTERVAL;
+
 /// Ordinary scheduling delay, which makes no frame late.
 const TOLERATED_LATENESS: Duration = Duration::from_millis(5);
-/// The standby takes over during a longer stall, so the rest of it makes no frame late.
+/// One long pause says no more about the host than a stall of this length.
 const MAX_STALL_COST: Duration = Deadline::OnSite.get_max_transit();
-/// Stalls are tolerated for one part in this many of the time.
-const TOLERATED_SHARE_DIVISOR: u32 = 100;
-/// A few stalls often hit both relays, and moving all headsets would only add load.
-const TOLERATED_STALL_COUNT: u32 = 4;
+/// The time constant of the cost's exponential decay.
+const DECAY_TIME: Duration = Duration::from_secs(8);
+/// About 1% of `DECAY_TIME`, and more than four long stalls.
+const SLOW_COST: Duration = Duration::from_millis(105);
+/// Headsets leave for a partner whose cost is at most this fraction. Moving between two relays that
+/// both stall would only add load.
+const PARTNER_COST_DIVISOR: u32 = 4;
+/// The longest silence on a monitored mesh trunk, for `RECENT_STALL_DURATION` after a stall.
+const SHORT_MAX_SILENCE: Duration = Duration::from_millis(2);
+const RECENT_STALL_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct StallMonitor {
-    /// A leaky bucket: when the cost of the stalls so far has drained.
-    drained_at: LocalTime,
-    slow_until: LocalTime,
+    /// The decayed sum of the stalls' costs at `stalled_at`.
+    cost: Duration,
+    stalled_at: LocalTime,
 }
 
 impl StallMonitor {
     pub fn record_timer_lateness(&mut self, now: LocalTime, lateness: Duration) {
-        let cost = lateness.saturating_sub(TOLERATED_LATENESS).min(MAX_STALL_COST);
-        let capacity = MAX_STALL_COST * TOLERATED_STALL_COUNT * TOLERATED_SHARE_DIVISOR;
-        let level = (self.drained_at - now + cost * TOLERATED_SHARE_DIVISOR).min(capacity * 3 / 2);
-        self.drained_at = now + level;
-        if level > capacity {
-            self.slow_until = self.drained_at;
+        if lateness > TOLERATED_LATENESS {
+            let cost = self.get_cost(now) + (lateness - TOLERATED_LATENESS).min(MAX_STALL_COST);
+            *self = Self { cost, stalled_at: now };
         }
     }
 
+    /// Returns whether the input that is answered at `now` may have waited for a stall.
+    #[inline]
+    pub fn has_just_resumed(&self, now: LocalTime) -> bool {
+        now < self.stalled_at + TOLERATED_LATENESS
+    }
+
+    pub fn get_cost(&self, now: LocalTime) -> Duration {
+        self.cost.mul_f32((-(now - self.stalled_at).div_duration_f32(DECAY_TIME)).exp())
+    }
+
     pub fn is_slow(&self, now: LocalTime) -> bool {
-        now < self.slow_until
+        self.cost > SLOW_COST && self.get_cost(now) > SLOW_COST
+    }
+
+    /// Returns whether headsets should prefer a relay that has reported `partner_cost`.
+    #[inline]
+    pub fn is_slower_than(&self, now: LocalTime, partner_cost: Duration) -> bool {
+        let threshold = SLOW_COST * 2 + partner_cost * PARTNER_COST_DIVISOR;
+        self.cost > threshold && self.get_cost(now) > threshold
+    }
+
+    /// Returns the longest silence to announce to mesh peers. A short one costs datagrams and
+    /// wake-ups, so only a relay that has stalled recently offers it.
+    pub fn get_max_silence(&self, now: LocalTime) -> Duration {
+        if !self.cost.is_zero() && now - self.stalled_at < RECENT_STALL_DURATION {
+            SHORT_MAX_SILENCE
+        } else {
+            MESH_FAST_INTERVAL
+        }
     }
 }
 
@@ -42,18 +74,40 @@ impl StallMonitor {
 mod tests {
     use super::*;
 
+    /// Returns a monitor after 12 stalls, and the time of the last one.
+    fn record_stalls(stall_millis: u64, period_millis: u64) -> (StallMonitor, LocalTime) {
+        let (mut monitor, mut now) = (StallMonitor::default(), LocalTime::MIN_START);
+        for _ in 0..12 {
+            now += Duration::from_millis(period_millis);
+            monitor.record_timer_lateness(now, Duration::from_millis(stall_millis));
+        }
+        (monitor, now)
+    }
+
     #[test]
     fn only_repeated_stalls_make_a_relay_slow() {
         for (stall_millis, period_millis, is_expected_slow) in
             [(35, 40, true), (20, 500, true), (2000, 10_000, false), (4, 10, false)]
         {
-            let (mut monitor, mut now) = (StallMonitor::default(), LocalTime::MIN_START);
-            for _ in 0..12 {
-                now += Duration::from_millis(period_millis);
-                monitor.record_timer_lateness(now, Duration::from_millis(stall_millis));
-            }
+            let (monitor, now) = record_stalls(stall_millis, period_millis);
             assert_eq!(monitor.is_slow(now), is_expected_slow, "{stall_millis} ms");
             assert!(!monitor.is_slow(now + Duration::from_secs(15)));
         }
+    }
+
+    #[test]
+    fn headsets_leave_only_for_a_partner_that_stalls_much_less() {
+        let (monitor, now) = record_stalls(35, 40);
+        assert!(monitor.is_slower_than(now, Duration::ZERO));
+        assert!(!monitor.is_slower_than(now, monitor.get_cost(now) / 2));
+    }
+
+    #[test]
+    fn a_stall_shortens_the_announced_silence_for_a_while() {
+        let (monitor, now) = record_stalls(20, 500);
+        assert_eq!(monitor.get_max_silence(now), SHORT_MAX_SILENCE);
+        assert_eq!(monitor.get_max_silence(now + RECENT_STALL_DURATION), MESH_FAST_INTERVAL);
+        let (monitor, now) = record_stalls(4, 10);
+        assert_eq!(monitor.get_max_silence(now), MESH_FAST_INTERVAL);
     }
 }

@@ -13,7 +13,9 @@ use super::cache::FrameHandle;
 use super::detour::{DetourSearch, InboundPath};
 use super::failure_detector::{FailureDetector, MESH_FAST_INTERVAL, REMOTE_FAST_INTERVAL};
 use super::line::{FeedbackExchange, LineId};
-use crate::worker::{IngressRank, Readiness, TrunkId, TrunkSetup, TrunkState};
+use crate::worker::{
+    Condition, IngressRank, PeerHealth, Readiness, TrunkId, TrunkSetup, TrunkState,
+};
 
 /// After a reconnection, the previous keys send for this long, so that the peer has the new ones.
 const KEY_OVERLAP: Duration = Duration::from_millis(300);
@@ -51,11 +53,14 @@ pub(super) struct Trunk {
     pub pending_signals: VecDeque<Record<'static>>,
     pub pending_supervision: VecDeque<SupervisionRecord>,
     pub needs_heartbeat: bool,
+    pub last_sent: LocalTime,
+    /// `Heartbeat::get_max_silence` of the latest sent heartbeat.
+    pub announced_max_silence: Option<Duration>,
     pub is_queued: bool,
     pub is_in_remote_batch: bool,
     pub timer_at: Option<LocalTime>,
     pub reported_state: TrunkState,
-    pub reported_failure: Option<bool>,
+    pub reported_condition: Option<Condition>,
     next_roam_at: LocalTime,
     incarnation: u64,
     link: Box<Link>,
@@ -85,11 +90,13 @@ impl Trunk {
             pending_signals: VecDeque::new(),
             pending_supervision: VecDeque::new(),
             needs_heartbeat: false,
+            last_sent: now,
+            announced_max_silence: None,
             is_queued: false,
             is_in_remote_batch: false,
             timer_at: None,
             reported_state: TrunkState::default(),
-            reported_failure: None,
+            reported_condition: None,
             next_roam_at: now + MIN_ROAM_INTERVAL,
             incarnation: setup.incarnation,
             link: Box::new(setup.link),
@@ -100,8 +107,8 @@ impl Trunk {
     /// Adopts a new connection. Speech is not interrupted if the peer is the same process.
     pub fn replace_link(&mut self, now: LocalTime, mut setup: TrunkSetup) {
         if setup.incarnation != self.incarnation || !self.link.clock.is_synchronized() {
-            let Self { reported_state, reported_failure, .. } = *self;
-            *self = Self { reported_state, reported_failure, ..Self::new(now, setup) };
+            let Self { reported_state, reported_condition, .. } = *self;
+            *self = Self { reported_state, reported_condition, ..Self::new(now, setup) };
             return;
         }
         setup.link.clock = self.link.clock.clone();
@@ -188,12 +195,21 @@ impl Trunk {
         self.is_up() && self.heartbeat.accepts_ingress
     }
 
-    /// Returns whether the peer's headsets need their standby. It does not suffice that the peer
-    /// has stopped receiving, which it also reports after a pause of this relay.
-    pub fn has_peer_failed(&self) -> bool {
-        !self.detector.is_receiving()
+    /// It is no failure that the peer has stopped receiving, which it also reports after a pause of
+    /// this relay.
+    pub fn get_peer_condition(&self) -> Condition {
+        let has_failed = !self.detector.is_receiving()
             || self.heartbeat.has_lost_headsets
-            || self.inbound_path.via.is_some()
+            || self.inbound_path.via.is_some();
+        if has_failed { Condition::Failed } else { self.detector.silence_condition }
+    }
+
+    pub fn get_peer_health(&self) -> PeerHealth {
+        PeerHealth {
+            condition: self.get_peer_condition(),
+            silent_since: self.detector.last_received,
+            stall_cost: Duration::from_millis(self.heartbeat.stall_cost_millis.into()),
+        }
     }
 
     pub fn get_state(&self) -> TrunkState {

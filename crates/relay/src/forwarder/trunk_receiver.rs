@@ -18,7 +18,7 @@ use super::cache::FrameCache;
 use super::line::Lines;
 use super::session::SessionTable;
 use super::trunk_table::{TrunkTable, get_recipient};
-use crate::worker::TrunkId;
+use crate::worker::{Condition, TrunkId};
 use crate::{Counter, Counters, DropReason};
 
 /// A trunk within a site carries second copies for this long after a lost datagram.
@@ -121,6 +121,7 @@ impl TrunkReceiver<'_> {
             needs_reply |= trunk.needs_copies_until <= now;
             trunk.needs_copies_until = now + COPY_DURATION;
         }
+        let was_stalled = trunk.detector.silence_condition > Condition::Running;
         if let Some(round_trip) = clock.get_best_round_trip() {
             needs_reply |= !trunk.detector.is_receiving();
             trunk.detector.record_datagram(now, round_trip);
@@ -157,7 +158,7 @@ impl TrunkReceiver<'_> {
             clock,
             sent_at: opened.sent_at,
             records,
-            may_change_trunk_state: needs_reply || heartbeat.is_some(),
+            may_change_trunk_state: needs_reply || heartbeat.is_some() || was_stalled,
             is_newest_direct: is_newest && has_current_keys && routing.via.is_none(),
         }))
     }

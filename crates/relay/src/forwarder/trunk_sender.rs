@@ -9,7 +9,7 @@ use quayvox_routing::Snapshot;
 use super::cache::FrameCache;
 use super::line::Lines;
 use super::trunk_table::TrunkTable;
-use crate::worker::LineLevel;
+use crate::worker::{Condition, LineLevel};
 use crate::{Counter, Counters};
 
 pub(super) struct TrunkSender<'a> {
@@ -80,8 +80,10 @@ impl TrunkSender<'_> {
                         .is_some_and(|line| line.get_level() > LineLevel::Clear),
                     requests_copies: now < trunk.needs_copies_until,
                     detour: trunk.inbound_path.via.map(|node| node.0),
+                    covers_stall: trunk.detector.silence_condition > Condition::Running,
                     ..self.own_state
                 };
+                trunk.announced_max_silence = heartbeat.get_max_silence();
                 let echo = trunk.get_sending_link(now).clock.take_echo();
                 write_heartbeat(&mut writer, *sent_heartbeat.insert((heartbeat, echo)));
             }
@@ -131,6 +133,7 @@ impl TrunkSender<'_> {
                 line.needs_padding()
             });
             trunk.feedback.record_departure(now);
+            trunk.last_sent = now;
             let length = trunk.get_sending_link(now).seal(now, writer);
             if needs_padding || trunk.has_pending_records() {
                 self.trunks.queue_trunk(index);

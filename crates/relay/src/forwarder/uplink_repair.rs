@@ -9,9 +9,11 @@ use quayvox_protocol::datagram::{
 use quayvox_protocol::time::LocalTime;
 
 use super::Forwarder;
+use super::hedge::redirect_talker;
 use super::scheduler::TrafficClass;
 use super::session::{Pending, VoiceSession};
 use super::session_timers::SessionTimers;
+use crate::worker::Condition;
 
 const MAX_NACK_COUNT: u8 = 5;
 const MIN_NACK_INTERVAL_MICROS: u32 = 1000;
@@ -141,9 +143,18 @@ impl Forwarder {
             );
         }
         let record = Pending::Nack(expected.id);
+        let condition = listener.partner.map(|partner| self.partners.check_condition(now, partner));
         let is_responsible = listener.is_primary
             || !session.policy.has_single_copy
-            || listener.partner.is_none_or(|partner| self.partners.check_failure(now, partner));
+            || condition != Some(Condition::Running);
+        if matches!(condition, Some(Condition::Stalled | Condition::Silent)) {
+            self.counters.count_error(redirect_talker(
+                now,
+                (index, listener),
+                (&session.policy, expected.id),
+                &mut self.scheduler,
+            ));
+        }
         // The primary's crash takes longer to detect than a frame can wait. With loss or contention,
         // the radio is the far more likely cause, and the primary repairs that.
         let suspects_crash = !session.policy.has_slow_pings && session.policy.nack_count == 1;

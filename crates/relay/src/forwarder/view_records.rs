@@ -127,9 +127,9 @@ impl Forwarder {
             };
             let is_sender = listener.is_primary
                 || !update.is_paced && !update.is_sent
-                || listener
-                    .partner
-                    .is_some_and(|partner| self.partners.check_failure(now, partner));
+                || listener.partner.is_some_and(|partner| {
+                    self.partners.check_condition(now, partner) >= crate::worker::Condition::Silent
+                });
             let next_slot = compute_next_slot(now, listener.user, SLOT_PERIOD);
             let deadline = if !is_sender {
                 (now < update.queued_at + TAKEOVER_WAIT).then_some(next_slot)

@@ -5,6 +5,7 @@ mod detour;
 mod failover;
 mod faulty_headset;
 mod forwarding;
+mod hedging;
 mod known_issues;
 mod limits;
 mod overload;

@@ -33,6 +33,15 @@ fn drain_recipients(cluster: &mut Cluster) -> Vec<u16> {
         .collect()
 }
 
+/// Keeps relay 2 busy, so that its queues wait. One step of the clock would be a stall.
+fn run_without_sending(cluster: &mut Cluster, milliseconds: u64) {
+    for _ in 0..milliseconds {
+        cluster.now += Duration::from_millis(1);
+        let now = cluster.now;
+        cluster.get_relay(2).handle_timeout(now);
+    }
+}
+
 /// Relay 2 mirrors the crew of users 0 to 2, and is the primary of the crew of users 3 to 5.
 fn start_mirroring_cluster() -> Cluster {
     let users = [[("a", &[1, 2][..]); 3], [("b", &[2, 1][..]); 3]].concat();
@@ -54,7 +63,7 @@ fn mirror_copies_wait_for_all_first_copies() {
 fn a_backlog_of_mirror_copies_stops_further_copies_but_no_repair() {
     let mut cluster = start_mirroring_cluster();
     receive_frame(&mut cluster, 0);
-    cluster.now += Duration::from_millis(25);
+    run_without_sending(&mut cluster, 25);
     let stamp = receive_frame(&mut cluster, 1);
     assert_eq!(drain_recipients(&mut cluster), [1, 2]);
     cluster.send_nack(0, 2, stamp.get_id());

@@ -16,7 +16,7 @@ const SEGMENT_COST: Duration = Duration::from_micros(10);
 const HANDSHAKE_COST: Duration = Duration::from_micros(400);
 /// As in the relay process. They scale with the speed, so that a tenth of a core behaves like a
 /// whole one with ten times the load.
-const RECEIVE_BATCH_SIZE: usize = 256;
+pub(super) const RECEIVE_BATCH_SIZE: usize = 256;
 const SEND_BATCH_SIZE: usize = 32;
 const OVERLOAD_BATCH_COUNT: usize = 6;
 

@@ -196,9 +196,14 @@ impl<P: Program> Server<P> {
             }
             NodeCommand::Pause => _ = self.backlog.get_or_insert_default(),
             NodeCommand::Resume => {
-                for event in self.backlog.take().unwrap_or_default() {
+                // A worker empties its socket before it runs timers, and sends between batches.
+                let mut events = self.backlog.take().unwrap_or_default();
+                events.sort_by_key(|event| matches!(event, HostEvent::Timer));
+                for (count, event) in (1..).zip(events) {
                     self.accept_event(now, event);
-                    self.run_round(now, network);
+                    if count % cpu::RECEIVE_BATCH_SIZE == 0 {
+                        self.run_round(now, network);
+                    }
                 }
             }
             NodeCommand::SetDiskDelay(latency) => self.disk.extra_latency = latency,

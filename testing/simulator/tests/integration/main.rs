@@ -16,6 +16,7 @@ mod relay_rollback;
 mod shared_wifi;
 mod slow_devices;
 mod spare_takeover;
+mod stalling_relays;
 mod supervision;
 mod support;
 mod two_links;

@@ -35,6 +35,8 @@ pub struct MockHeadset {
     pub ignores_views: bool,
     pub frames: Vec<ReceivedFrame>,
     pub nacks: Vec<FrameId>,
+    pub redirects: Vec<(NodeId, FrameId)>,
+    pub warnings: Vec<RelayWarning>,
     pub burst_ends: Vec<FrameId>,
     pub refusals: Vec<RefusalReason>,
     pub alerts: Vec<Alert>,
@@ -58,7 +60,8 @@ impl MockHeadset {
         let age = FrameAge { micros: 20_000, error_micros: 0 };
         let frame =
             Frame { stamp, age, delivery: Delivery::First, is_recovered: false, payload: &[7; 60] };
-        for relay in self.relays.clone() {
+        let copy_count = if self.policy.has_single_copy { 1 } else { 2 };
+        for relay in self.relays.clone().into_iter().take(copy_count) {
             self.send_records(now, relay, &[Record::Frame(frame)]);
         }
     }
@@ -139,6 +142,8 @@ impl MockHeadset {
                     self.frames.push(ReceivedFrame { relay, stamp, delivery, datagram_index });
                 }
                 Record::Nack(id) => self.nacks.push(id),
+                Record::Redirect(id) => self.redirects.push((relay, id)),
+                Record::Warning(warning) => self.warnings.push(warning),
                 Record::End(id) => self.burst_ends.push(id),
                 _ => {}
             }

@@ -193,6 +193,7 @@ impl MockCluster {
                         expected_count: 0,
                         is_isolated: false,
                         defers_standby: false,
+                        follows_stall: false,
                         routed_frame_count: 0,
                         session_count: 1,
                     }));

@@ -20,6 +20,8 @@ def test_cluster_page_shows_health_and_quality(
     console.open_page("Cluster")
     expect(console.find_row("healthy")).to_have_count(len(cluster.nodes))
     expect(console.find_row("leader")).to_have_count(1)
+    version = cluster.run_ctl("status")["nodes"][0]["software_version"]
+    expect(console.find_row(version)).to_have_count(len(cluster.nodes))
     relay = [node for node in cluster.nodes if node["role"] == "relay"][-1]
     with pause_processes(relay["pid"]):
         expect(console.find_row(relay["name"])).to_contain_text("unreachable")

@@ -75,6 +75,8 @@ const HEALTH_KINDS = { healthy: "success", unreachable: "danger", degraded: "dan
  */
 function createNodeTable(role, heading, loadColumns) {
   const nodes = store.status?.nodes.filter((node) => node.role === role) ?? [];
+  // A control node of an earlier release passes on no node's version.
+  const reportsVersions = store.status?.nodes.some((node) => node.software_version);
   /** @type {(version: number | null, lag: number | null) => number | null} */
   const computeLag = (version, lag) =>
     version !== null && lag !== null && hasOutdatedRoutes() ? store.newestVersion - version : lag;
@@ -88,7 +90,12 @@ function createNodeTable(role, heading, loadColumns) {
         computeLag(applied_version, version_lag),
         ...Object.values(loadColumns).map((field) => load?.[field]),
       ].map((value) => value?.toLocaleString([], { maximumFractionDigits: 0 })),
-      software_version ?? (health === "unreachable" ? "" : "Before 0.3.0"),
+      software_version ??
+        (health === "unreachable"
+          ? ""
+          : reportsVersions || name === store.status?.node
+            ? "Before 0.3.0"
+            : "Unknown"),
     ],
   );
   const headings = [

@@ -16,6 +16,7 @@ use crate::Server;
 use crate::soft_state::{FrameCounts, LinkFigures};
 use crate::state::NodeState;
 
+const BSSID_MASK: u64 = (1 << 48) - 1;
 const SAVE_INTERVAL_S: u64 = 10;
 /// Three intervals between a headset's reports.
 const REPORT_TIMEOUT_S: i64 = 30;
@@ -61,7 +62,7 @@ impl Collector {
             observations.associations.remove(&headset);
             return;
         };
-        let (bssid, reported_at_s) = (access_point.bssid, time.as_second());
+        let (bssid, reported_at_s) = (access_point.bssid & BSSID_MASK, time.as_second());
         let association = Association { site, bssid, reported_at_s, silent_since_s: None };
         observations.associations.insert(headset, association);
         let [contended_permille, congested_permille, loss_permille, power_save_permille] =

@@ -1,6 +1,6 @@
 //! Sums stored hours into the rows and samples of a report.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
 use jiff::Timestamp;
@@ -387,6 +387,14 @@ fn add_samples<C: Subject>(
     }
 }
 
+fn collect_bssids(rows: &[HistoryRow<AccessPointFigures>], places: &Places) -> HashSet<u64> {
+    let names = HashSet::<&str>::from_iter(rows.iter().map(|row| &*row.name));
+    let named = places.iter_places().filter(|place| names.contains(&*place.name));
+    let unnamed =
+        names.iter().filter_map(|name| u64::from_str_radix(&name.replace(':', ""), 16).ok());
+    named.map(|place| place.bssid).chain(unnamed).collect()
+}
+
 /// Reads the hours twice, so that only the listed rows hold samples.
 pub fn build_history(store: &HistoryStore, selection: &Selection) -> History {
     let totals = Tables::read_totals(store, selection);
@@ -402,11 +410,14 @@ pub fn build_history(store: &HistoryStore, selection: &Selection) -> History {
         relays: create_rows(totals.relays.keys(), &totals.relays),
         gaps: totals.gaps,
     };
-    let is_listed = |rows: &[HistoryRow<_>], name: &str| rows.iter().any(|row| row.name == name);
+    let channels =
+        HashSet::<String>::from_iter(history.channels.iter().map(|row| row.name.clone()));
+    let bssids = collect_bssids(&history.access_points, &selection.places);
     for interval in selection.iter_intervals() {
         let mut tables = Tables::default();
         for (start, mut hour) in store.iter_hours(interval.clone()) {
-            hour.channels.retain(|name, _| is_listed(&history.channels, name));
+            hour.channels.retain(|name, _| channels.contains(name));
+            hour.access_points.retain(|bssid, _| bssids.contains(bssid));
             tables.add_hour(selection, (start, hour));
         }
         add_samples(&mut history.sites, interval.start, &tables.sites);

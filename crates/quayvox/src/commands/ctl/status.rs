@@ -65,6 +65,8 @@ pub fn format_status(status: &ClusterStatus) -> String {
             load.headset_count, load.listener_count, load.sent_datagrams_per_s
         ),
     };
+    // A control node of an earlier release passes on no node's version.
+    let reports_versions = status.nodes.iter().any(|node| node.software_version.is_some());
     let rows = status.nodes.iter().map(|node| {
         [
             node.name.clone(),
@@ -84,7 +86,8 @@ pub fn format_status(status: &ClusterStatus) -> String {
             match (&node.software_version, node.health) {
                 (Some(version), _) => version.clone(),
                 (None, NodeHealth::Unreachable) => "-".into(),
-                (None, _) => "before 0.3.0".into(),
+                (None, _) if reports_versions || node.name == status.node => "before 0.3.0".into(),
+                (None, _) => "unknown".into(),
             },
             format_optional(node.applied_version),
             format_optional(node.load.as_ref().map(|load| format_load(node.role, load))),

@@ -39,6 +39,12 @@ A session whose account a restore or a rollback has lost is recorded again.
 
 The prefix `sso:` keeps a directory's `admin` from becoming the local `admin`, and lets a dispatcher have a local account of the same name for outages.
 
+One run with the default interval and single-use tokens: three sessions, one of them started without a majority, outlasted a crash of all control nodes, and
+the one that was then disabled ended on every node after 47 s.
+
+Browser tests found two faults. A refused session got "no majority" and not "signed out", because a failed authentication always asked for a newer state. And the
+console offered voice only to tokens with the prefix of a password session.
+
 ## Configuration
 
 It is in each node's file, and not replicated. The client secret then never enters the log or a backup. The cost is a restart of each control node for a change.

@@ -23,6 +23,18 @@ Access points are keyed by BSSID and named at query time, so names that are impo
 
 The 12-hour files are unchanged, and still serve windows of up to 12 hours.
 
+## The time of a report
+
+A report reads its hours twice: for the totals that choose its rows, and for those rows' samples. Keeping samples for all rows would take about 250 MB at ten times the
+port. These are single runs of `measure_full_history`, in the dev profile, on one core of a busy machine:
+
+| Access points, channels | Stored | 7 days | 90 days | With the second pass skipping unlisted access points |
+| --- | --- | --- | --- | --- |
+| 300, 600 | 22 MB | 0.27 s | 3.1 s | 0.19 s, 2.5 s |
+| 3,000, 6,000 | 214 MB | 2.7 s | 32 s | 2.0 s, 25 s |
+
+The time is linear in the rows. Daily totals would remove most of the first pass, if a larger port needs that.
+
 ## Counting outages
 
 Nobody reports speech that is lost in an outage, so the worst hour looked like the best. A site's share is multiplied by its share of time in service. That assumes

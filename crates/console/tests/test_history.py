@@ -1,4 +1,4 @@
-"""The History page and a person's timeline, from real headsets."""
+"""The Reports page and a person's timeline, from real headsets."""
 
 import csv
 import io
@@ -23,7 +23,7 @@ def test_history_shows_talk_time_peaks_headroom_and_an_outage(console, cluster, 
     with pause_processes(*(node["pid"] for node in relays if node["site"] == "site-1")):
         wait_until(lambda: find_row("sites", "site-1")["total"]["outage_s"] > outage_s + 1)
 
-    console.open_page("History")
+    console.open_page("Reports")
     rows = console.find_region("Quality by site").get_by_role("row")
     expect(rows.filter(has_text="site-1")).to_contain_text("outage")
     expect(console.find_region("Headroom of relays").get_by_role("img")).to_have_count(len(relays))

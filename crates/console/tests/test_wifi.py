@@ -61,7 +61,7 @@ def test_worst_access_point_power_save_and_lost_link_are_shown(
         rows = console.page.locator(".access-points tbody tr")
         expect(rows).to_contain_text(["02:00:00:01:00:00", "02:00:00:00:00:00"])
 
-        console.open_page("History")
+        console.open_page("Reports")
         console.click_button("Name access points")
         content = b"BSSID;Name;Site\n02-00-00-01-00-00;Berth 3;site-1\n"
         file = {"name": "places.csv", "mimeType": "text/csv", "buffer": content}

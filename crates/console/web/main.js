@@ -45,7 +45,7 @@ const PAGES = {
   Devices: createDevicePage,
   Audit: createAuditPage,
   Incidents: createIncidentPage,
-  History: createHistoryPage,
+  Reports: createHistoryPage,
   Cluster: createClusterPage,
   Access: createAccessPage,
 };

@@ -328,5 +328,5 @@ export function createHistoryPage(signal) {
   );
   // A form can be submitted only once it is in the document.
   queueMicrotask(() => form.requestSubmit());
-  return [createPanel("History", form), result];
+  return [createPanel("Quality and usage", form), result];
 }

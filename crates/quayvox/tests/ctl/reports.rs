@@ -59,3 +59,27 @@ fn a_control_node_gets_the_hours_that_only_another_has() {
     let history = cluster.run_line("history");
     assert_eq!(history["gaps"].as_array().unwrap().len(), 2, "{history}");
 }
+
+#[test]
+fn a_site_limit_hides_another_sites_person_and_channel_in_a_timeline() {
+    let cluster = DevCluster::start(&["--sites", "2", "--recorders", "1"]);
+    let now = quayvox_api::jiff::Timestamp::now();
+    let [from, until] =
+        [-60, 600].map(|offset_s| now + quayvox_api::jiff::SignedDuration::from_secs(offset_s));
+    cluster.run_lines(&[
+        "channel add Yard --site site-1",
+        "user add Anna --site site-0",
+        "user add Bo --site site-1",
+        "join Anna Yard",
+    ]);
+    let token =
+        get_text(&cluster.run_line("token add north --role dispatcher --site site-0")["token"]);
+    let build_line = |name| {
+        format!("recording timeline --user {name} --from {from} --until {until} --token {token}")
+    };
+    let timeline = cluster.run_line(&build_line("Anna"));
+    assert_eq!(timeline["warnings"], json!(["Yard is outside your sites, and is omitted."]));
+    assert_eq!(collect_field(&timeline["events"], "kind"), ["route_change"; 2]);
+    cluster.expect_failure(&build_line("Bo"), 1, "is outside the sites of");
+    cluster.expect_failure(&build_line("Carl"), 1, "does not exist");
+}

@@ -87,6 +87,9 @@ pub struct SyncAcknowledgement {
     /// The leavers who stay until a dispatcher confirms their removal, or a later sync finds their
     /// safety-critical channel idle.
     pub held_back_users: Vec<String>,
+    pub ignored_columns: Vec<String>,
+    /// The headers of hidden columns, which are ignored.
+    pub hidden_columns: Vec<String>,
     /// How many of the applied rows are hidden or filtered out in the file.
     pub hidden_row_count: usize,
 }

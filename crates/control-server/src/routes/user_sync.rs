@@ -8,6 +8,7 @@ use quayvox_roster::{
 };
 use quayvox_routing::{Revision, Snapshot, User, UserId, Version};
 use serde::Deserialize;
+use tokio::sync::SemaphorePermit;
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
 
@@ -18,6 +19,9 @@ use super::uploads::{
 };
 use crate::http::Body;
 use crate::people::{ClusterContext, hold_back_leavers};
+
+/// A list with more rows keeps the parser's permit until its request ends.
+const MAX_CONCURRENT_ROW_COUNT: usize = 25_000;
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(preview_sync)).routes(routes!(sync_users))
@@ -47,6 +51,14 @@ struct SyncQuery {
 }
 
 impl SyncQuery {
+    async fn parse_list(
+        &self,
+        file: &[u8],
+    ) -> HttpResult<(Option<SemaphorePermit<'static>>, StaffList)> {
+        let (permit, list) = parse_upload(|| StaffList::parse(file, self.sheet.as_deref())).await?;
+        Ok(((list.get_row_count() > MAX_CONCURRENT_ROW_COUNT).then_some(permit), list))
+    }
+
     fn plan_sync(&self, list: &StaffList, caller: &Caller, state: &NodeState) -> SyncPlan {
         let [active, leaver] = [&self.active_statuses, &self.leaver_statuses]
             .map(|values| values.split_terminator(',').map(String::from).collect());
@@ -69,7 +81,7 @@ async fn preview_sync(
     Query(query): Query<SyncQuery>,
     Body(file): Body,
 ) -> HttpResult<Response> {
-    let (_permit, list) = parse_upload(|| StaffList::parse(&file, query.sheet.as_deref())).await?;
+    let (_permit, list) = query.parse_list(&file).await?;
     let state = caller.read_state().await?;
     Ok(block_in_place(|| {
         caller.server.previews.record_snapshot(&state.snapshot);
@@ -88,7 +100,7 @@ async fn sync_users(
     Query(query): Query<SyncQuery>,
     Body(file): Body,
 ) -> JsonResult<SyncAcknowledgement> {
-    let (_permit, list) = parse_upload(|| StaffList::parse(&file, query.sheet.as_deref())).await?;
+    let (_permit, list) = query.parse_list(&file).await?;
     let key = query.key.clone().unwrap_or_else(generate_key);
     let scope = if query.partial { "some users" } else { "users" };
     let intent = format!("sync {scope} with {}", build_file_id(&file, query.sheet.as_deref()));
@@ -119,6 +131,8 @@ async fn sync_users(
         is_empty,
         summary,
         held_back_users: leavers.iter().map(|id| get_user(id).name.to_string()).collect(),
+        ignored_columns: plan.preview.ignored_columns,
+        hidden_columns: plan.preview.hidden_columns,
         hidden_row_count: plan.preview.hidden_row_count,
     }))
 }

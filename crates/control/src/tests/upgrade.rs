@@ -2,11 +2,11 @@
 
 use quayvox_protocol::distribution::{RelayReport, RelayToControl};
 use quayvox_protocol::storage::Entries;
-use quayvox_routing::operation::SetNodeRoom;
+use quayvox_routing::operation::{RemovePatch, SetNodeRoom};
 use quayvox_routing::{Change, Operation, Role};
 
 use super::cluster::{Cluster, build_add_node};
-use crate::{Outcome, RULES_VERSION, Refusal, Request};
+use crate::{Command, Outcome, RULES_VERSION, Refusal, Request, ScheduledChange};
 
 /// Returns a group whose log has only entries of the previous release, and whose node 3 still runs it.
 fn start_mixed_cluster() -> Cluster {
@@ -46,6 +46,20 @@ fn the_newest_rules_wait_for_every_control_node() {
     cluster.crash_node(3);
     cluster.advance_ms(5000);
     assert_upgrade_state(&mut cluster, true);
+}
+
+#[test]
+fn a_field_that_the_previous_release_would_ignore_is_refused() {
+    let mut cluster = start_mixed_cluster();
+    let split = RemovePatch { channel: "a".into(), companions: vec!["b".into()] };
+    for command in [
+        Command::from(&Change::from_iter([split])),
+        Command::Schedule(ScheduledChange { has_roster_options: true, ..Default::default() }),
+        Command::Provision(Box::default()),
+    ] {
+        let outcome = cluster.execute_request(1, Request::new("key", command));
+        assert_eq!(outcome, Outcome::Refused(Refusal::UpgradeIncomplete));
+    }
 }
 
 #[test]

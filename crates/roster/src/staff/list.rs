@@ -43,6 +43,10 @@ impl StaffList {
         Ok(Self { rows, omissions })
     }
 
+    pub fn get_row_count(&self) -> usize {
+        self.rows.len()
+    }
+
     /// Someone who has an employee number and no row is a leaver if `is_covered` accepts them.
     pub fn plan_sync<'a>(
         &'a self,

@@ -260,7 +260,7 @@ pub fn format_omissions(
     text
 }
 
-pub fn describe_hidden_rows(row_count: usize) -> String {
+fn describe_hidden_rows(row_count: usize) -> String {
     format!("the file includes {row_count} hidden or filtered rows")
 }
 

@@ -8,8 +8,8 @@ use serde_json::json;
 
 use super::Context;
 use super::output::{format_optional, format_table};
-use super::rosters::{build_upload, describe_hidden_rows, format_omissions};
-use crate::standard_streams::print_diagnostic;
+use super::rosters::{build_upload, format_omissions};
+use crate::standard_streams::{print_diagnostic, print_line};
 
 #[derive(clap::Args)]
 pub struct SyncOptions {
@@ -56,19 +56,16 @@ pub async fn run_command(options: SyncOptions, context: &Context) -> anyhow::Res
     }
     let request = build_upload("/v1/users/sync", &file, &query)?;
     let answer: SyncAcknowledgement = context.get_client().fetch_json(request).await?;
-    if answer.hidden_row_count > 0 {
-        print_diagnostic(format_args!(
-            "warning: {}",
-            describe_hidden_rows(answer.hidden_row_count)
-        ));
-    }
     for user in &answer.held_back_users {
         print_diagnostic(format_args!(
             "warning: leaver {user:?} is held back, because a safety-critical channel is in use; see `ctl schedule list`"
         ));
     }
-    if let Some(summary) = answer.summary.as_ref().filter(|_| !context.options.json) {
-        crate::standard_streams::print_line(summary);
+    if !context.options.json {
+        let SyncAcknowledgement { summary, ignored_columns, hidden_columns, .. } = &answer;
+        let summary = summary.as_deref().unwrap_or("an earlier attempt applied the file");
+        let omissions = format_omissions(ignored_columns, hidden_columns, answer.hidden_row_count);
+        print_line(format!("{summary}{omissions}"));
     }
     let version = answer.acknowledgement.version;
     context.report_answer(&answer, version, version).await

@@ -68,7 +68,8 @@ impl Snapshot {
         }
         let (plain_name, number) = split_qualified_name(name)?;
         let user = self.find_user_by_number(number)?;
-        (fold_name(user.get_plain_name()) == fold_name(plain_name)).then_some(user)
+        let own_name = user.get_plain_name();
+        (own_name == plain_name || fold_name(own_name) == fold_name(plain_name)).then_some(user)
     }
 
     pub fn find_user_by_number(&self, number: &str) -> Option<&Arc<User>> {

@@ -100,7 +100,7 @@ async fn sync_users(
     Query(query): Query<SyncQuery>,
     Body(file): Body,
 ) -> JsonResult<SyncAcknowledgement> {
-    let (_permit, list) = query.parse_list(&file).await?;
+    let (permit, list) = query.parse_list(&file).await?;
     let key = query.key.clone().unwrap_or_else(generate_key);
     let scope = if query.partial { "some users" } else { "users" };
     let intent = format!("sync {scope} with {}", build_file_id(&file, query.sheet.as_deref()));
@@ -126,15 +126,18 @@ async fn sync_users(
     let get_user = |id: &UserId| &state.snapshot.users[id];
     leavers.retain(|id| first_attempt.is_some() || get_user(id).unmuted_since <= version);
     hold_back_leavers(&caller, &sync.key, &leavers).await?;
-    Ok(Json(SyncAcknowledgement {
+    let answer = SyncAcknowledgement {
         acknowledgement: Acknowledgement { version, lineage, key: sync.key },
         is_empty,
         summary,
         held_back_users: leavers.iter().map(|id| get_user(id).name.to_string()).collect(),
-        ignored_columns: plan.preview.ignored_columns,
-        hidden_columns: plan.preview.hidden_columns,
+        ignored_columns: plan.preview.ignored_columns.clone(),
+        hidden_columns: plan.preview.hidden_columns.clone(),
         hidden_row_count: plan.preview.hidden_row_count,
-    }))
+    };
+    // A large plan holds a whole snapshot, which takes 0.1 s to free.
+    tokio::task::spawn_blocking(|| drop((plan, list, permit)));
+    Ok(Json(answer))
 }
 
 /// One request, which its key and its intent identify.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 use prost::Message;
 use quayvox_routing::operation::UpdateUser;
 use quayvox_routing::{Applied, Operation, Snapshot, User, UserId, fold_number};
@@ -147,6 +148,13 @@ impl Badges {
         (previous, before): (&Self, &Snapshot),
         applied: Applied,
     ) -> Result<Applied, Rejection> {
+        let is_repeated = |difference: DiffItem<_, BadgeRecord>| match difference {
+            DiffItem::Update { old, new } => old.1.hash == new.1.hash,
+            DiffItem::Add(..) | DiffItem::Remove(..) => false,
+        };
+        if !previous.records.diff(&self.records).any(is_repeated) {
+            return Ok(applied);
+        }
         let mut change = applied.delta.decode_change().map_err(reject_as_invalid)?;
         let mut is_edited = false;
         for operation in &mut change.operations {

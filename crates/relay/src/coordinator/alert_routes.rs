@@ -4,11 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quayvox_protocol::access::RelayMessage;
-use quayvox_routing::{
-    Affected, AlertChannels, AlertSlices, Channel, ChannelId, Revision, SiteId, Snapshot, User,
-    UserId,
-};
+use quayvox_routing::{Affected, AlertSlices, Channel, ChannelId, SiteId, Snapshot, User, UserId};
 
 /// Who holds one sender's alerts, apart from the dispatchers at other relays.
 #[derive(Default, PartialEq)]
@@ -148,19 +144,4 @@ impl AlertRoutes {
         members.extend(routes.users.get(&sender).and_then(|device| device.holder));
         Some(routes.build_alert_channel(sender, &members))
     }
-}
-
-/// Returns the message that brings a headset from `sent` to `current`. A headset ignores alert
-/// channels that are older than its view, so this must precede the view at `view_revision`.
-pub(super) fn update_alert_channels(
-    sent: &mut AlertChannels,
-    current: AlertChannels,
-    view_revision: Revision,
-) -> Option<RelayMessage> {
-    let is_outdated = !sent.slices.is_empty() && sent.revision < view_revision;
-    (is_outdated || current.slices.iter_changes(&sent.slices).next().is_some()).then(|| {
-        let update = current.diff(sent);
-        *sent = current;
-        RelayMessage::AlertChannels(update)
-    })
 }

@@ -13,7 +13,6 @@ use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{Affected, AlertChannels, ChannelId, Snapshot, View};
 
 use super::Coordinator;
-use super::alert_routes::update_alert_channels;
 use crate::worker::Instruction;
 
 /// A reachable headset that has not confirmed an update after this long gets a whole view. Slow pings
@@ -98,7 +97,7 @@ impl Coordinator {
         mut pace: Pace,
     ) {
         let Some(view) = self.update_session_routes(now, connection) else { return };
-        let Some(session) = self.sessions.by_connection.get_mut(&connection) else { return };
+        let Some(session) = self.sessions.by_connection.get(&connection) else { return };
         let base = session.views.base.as_ref();
         let is_attaching = base.is_none();
         if base.is_some_and(|base| base.user.holding_changed_at != view.user.holding_changed_at) {
@@ -106,14 +105,8 @@ impl Coordinator {
             self.alerts.invalidate_connection(connection);
             pace = Pace::Immediate;
         }
-        if let Some(message) = self.snapshot.as_ref().and_then(|routes| {
-            let slices = self.alert_routes.get_slices(session.user);
-            let current = AlertChannels { revision: routes.revision, slices };
-            update_alert_channels(&mut session.sent_alert_channels, current, view.revision)
-        }) {
-            self.outbox.send_message(connection, message.into_bytes());
-        }
         let needs_slot = [
+            self.update_alert_channels(connection, &view, pace),
             self.update_rights(connection, &view, pace),
             self.update_view(now, connection, view, pace),
         ];
@@ -172,6 +165,26 @@ impl Coordinator {
     /// Returns whether a relay of this site, which may be a headset's primary, is dead or cut off.
     pub(super) fn has_lost_mesh_peer(&self) -> bool {
         self.peers.iter_unreachable_mesh_peers().next().is_some()
+    }
+
+    /// Sends a change of the user's alert channels at once. A headset ignores those that are older
+    /// than its view, so they are also renewed before `view`. Returns whether that waits for a slot.
+    fn update_alert_channels(&mut self, connection: ConnectionId, view: &View, pace: Pace) -> bool {
+        let session = self.sessions.by_connection.get_mut(&connection);
+        let Some((session, routes)) = session.zip(self.snapshot.as_ref()) else { return false };
+        let slices = self.alert_routes.get_slices(session.user);
+        let current = AlertChannels { revision: routes.revision, slices };
+        let sent = &mut session.sent_alert_channels;
+        let is_outdated = !sent.slices.is_empty() && sent.revision < view.revision;
+        if is_outdated && pace > Pace::Paced
+            || current.slices.iter_changes(&sent.slices).next().is_some()
+        {
+            let message = RelayMessage::AlertChannels(current.diff(sent));
+            self.outbox.send_message(connection, message.into_bytes());
+            *sent = current;
+            return false;
+        }
+        is_outdated
     }
 
     /// Sends the statement of the user's rights if they have changed. Returns whether it must wait

@@ -27,6 +27,12 @@ fn one_move_between_shared_channels_makes_no_speech_late() {
 }
 
 #[test]
+fn moves_make_no_speech_late_during_an_emergency() {
+    let events = format!("{{at_s=0, action='raise_emergencies', count=4, for_s=30}}, {MOVES}");
+    assert_targets(&run_briefly("speaker-list-churn", &events, &[]), 99.9, 150.0);
+}
+
+#[test]
 fn moves_at_the_rate_of_a_shift_change_make_no_speech_late_in_full_cells() {
     assert_targets(&run_briefly("speaker-list-churn", MOVES, &[FULL_CELLS]), 99.9, 150.0);
 }

@@ -69,8 +69,10 @@ class Client:
         if status == 200:
             path = f"/v1/changes/{json.loads(body)['version']}/effect?wait_ms=20000"
             status, body = self.send_request(path)
-        is_in_effect = status == 200 and json.loads(body)["in_effect"]
-        return time.monotonic() - started_at if is_in_effect else float("inf")
+        if status == 200 and json.loads(body)["in_effect"]:
+            return time.monotonic() - started_at
+        print(operation, status, body[:300])
+        return float("inf")
 
 
 def count_changes(directory: Path, channel: str, user_count: int, first_client: int) -> list[int]:

@@ -56,6 +56,7 @@ fn main() {
             measure_time(|| state.apply_prepared_request(&request, prepared).unwrap());
         let (_, hash_time) = measure_time(|| hashed.hash_successor(state.snapshot.clone()));
         let (_, unprepared_time) = measure_time(|| other.apply_request(&request).unwrap());
+        state.audit.start_compression().into_iter().for_each(|compress| compress());
         assert_eq!(state.snapshot.hash, other.snapshot.hash);
         println!(
             "unprepared {unprepared_time:.2?}; preparation {preparation_time:.2?}, commit {commit_time:.0?}; \

@@ -1,71 +1,106 @@
-//! An index of folded names. It is ordered by a hash first, so that a lookup reads one string
-//! instead of one for each comparison.
+//! An index of folded names, in which namesakes share a bucket.
 
-use std::cmp::Ordering;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use equivalent::{Comparable, Equivalent};
-use imbl::OrdMap;
+use imbl::{HashMap, OrdMap, OrdSet};
 use rustc_hash::FxBuildHasher;
 
-/// The hash of the name's stem, and the name.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Key<Name>(u64, Name);
+use crate::normalize_spacing;
 
-impl Equivalent<Key<Arc<str>>> for Key<&str> {
-    fn equivalent(&self, key: &Key<Arc<str>>) -> bool {
-        self.compare(key).is_eq()
-    }
-}
-
-impl Comparable<Key<Arc<str>>> for Key<&str> {
-    fn compare(&self, key: &Key<Arc<str>>) -> Ordering {
-        self.0.cmp(&key.0).then_with(|| self.1.cmp(&key.1))
-    }
-}
-
-/// The stem omits leading zeros and any qualifier, so that namesakes are adjacent.
+/// The stem omits leading zeros and any qualifier.
 fn hash_stem(name: &str) -> u64 {
-    let end = name.as_bytes().windows(2).position(|pair| pair == b" (").unwrap_or(name.len());
+    let qualifier = name.match_indices('(').find(|(index, _)| name[..*index].ends_with(' '));
+    let end = qualifier.map_or(name.len(), |(index, _)| index - 1);
     FxBuildHasher.hash_one(name[..end].trim_start_matches('0'))
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Bucket<Id> {
+    One(Arc<str>, Id),
+    /// At least two.
+    Several(OrdMap<Arc<str>, Id>),
+}
+
+impl<Id: Copy> Bucket<Id> {
+    fn into_map(self) -> OrdMap<Arc<str>, Id> {
+        match self {
+            Self::One(name, id) => OrdMap::unit(name, id),
+            Self::Several(names) => names,
+        }
+    }
+
+    fn from_map(names: OrdMap<Arc<str>, Id>) -> Option<Self> {
+        let (name, id) = names.get_min()?.clone();
+        Some(if names.len() == 1 { Self::One(name, id) } else { Self::Several(names) })
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct NameIndex<Id>(OrdMap<Key<Arc<str>>, Id>);
+pub(crate) struct NameIndex<Id> {
+    /// By the hash of the stem. Nothing may depend on the order of this map.
+    buckets: HashMap<u64, Bucket<Id>>,
+    /// The names whose spacing is not normalized, which formats 1 and 2 allow.
+    irregular_names: OrdSet<Arc<str>>,
+}
 
 impl<Id: Copy> NameIndex<Id> {
     pub fn get(&self, name: &str) -> Option<Id> {
-        self.0.get(&Key(hash_stem(name), name)).copied()
+        match self.buckets.get(&hash_stem(name))? {
+            Bucket::One(stored, id) => (**stored == *name).then_some(*id),
+            Bucket::Several(names) => names.get(name).copied(),
+        }
     }
 
     pub fn insert(&mut self, name: &str, id: Id) -> Option<Id> {
-        self.0.insert(Key(hash_stem(name), name.into()), id)
+        let (hash, name) = (hash_stem(name), Arc::<str>::from(name));
+        if normalize_spacing(&name) != *name {
+            self.irregular_names.insert(name.clone());
+        }
+        let mut names = self.buckets.insert(hash, Bucket::One(name.clone(), id))?.into_map();
+        let previous = names.insert(name, id);
+        self.buckets.extend(Bucket::from_map(names).map(|bucket| (hash, bucket)));
+        previous
     }
 
     pub fn remove(&mut self, name: &str) {
-        self.0.remove(&Key(hash_stem(name), name));
+        self.irregular_names.remove(name);
+        let hash = hash_stem(name);
+        let Some(mut names) = self.buckets.remove(&hash).map(Bucket::into_map) else { return };
+        names.remove(name);
+        self.buckets.extend(Bucket::from_map(names).map(|bucket| (hash, bucket)));
     }
 
     /// Returns false if no name is `name`, with or without leading zeros or a qualifier.
     pub fn may_have_stem(&self, name: &str) -> bool {
-        let hash = hash_stem(name);
-        self.0.get_next(&Key(hash, "")).is_some_and(|(key, _)| key.0 == hash)
+        self.buckets.contains_key(&hash_stem(name))
     }
 
     /// Returns the ids of `name`, and of the names that continue it with a qualifier.
     pub fn collect_qualified(&self, name: &str) -> Vec<Id> {
-        if !self.may_have_stem(name) {
-            return Vec::new();
-        }
-        let (hash, [start, end]) =
-            (hash_stem(name), ['(', ')'].map(|bound| format!("{name} {bound}")));
-        let qualified = self.0.range(Key(hash, &*start)..Key(hash, &*end));
-        self.get(name).into_iter().chain(qualified.map(|(_, id)| *id)).collect()
+        let Some(bucket) = self.buckets.get(&hash_stem(name)) else { return Vec::new() };
+        let names = bucket.clone().into_map();
+        let [start, end] = ['(', ')'].map(|bound| Arc::<str>::from(format!("{name} {bound}")));
+        names
+            .get(name)
+            .into_iter()
+            .chain(names.range(start..end).map(|(_, id)| id))
+            .copied()
+            .collect()
+    }
+
+    /// Returns the ids of the names whose spacing is not normalized, in ascending order.
+    pub fn collect_irregular(&self) -> Vec<Id>
+    where
+        Id: Ord,
+    {
+        let mut ids = Vec::from_iter(self.irregular_names.iter().filter_map(|name| self.get(name)));
+        ids.sort_unstable();
+        ids
     }
 
     /// Returns whether neither index was edited since one was cloned from the other.
     pub fn is_shared_with(&self, other: &Self) -> bool {
-        self.0.ptr_eq(&other.0)
+        self.buckets.ptr_eq(&other.buckets)
     }
 }

@@ -40,7 +40,11 @@ pub fn fold_name(name: &str) -> String {
 
 /// Returns the stored form of a new name: trimmed and in NFC.
 pub fn normalize_name(kind: EntityKind, name: &str) -> Result<Arc<str>, OperationError> {
-    let normalized: String = name.trim().nfc().take(MAX_NAME_LENGTH + 1).collect();
+    let name = name.trim();
+    let normalized: String = match name.is_ascii() {
+        true => name[..name.len().min(MAX_NAME_LENGTH + 1)].into(),
+        false => name.nfc().take(MAX_NAME_LENGTH + 1).collect(),
+    };
     let has_valid_length = (1..=MAX_NAME_LENGTH).contains(&normalized.chars().count());
     if !has_valid_length || normalized.contains(char::is_control) {
         return Err(OperationError::InvalidName { kind, name: normalized });

@@ -136,12 +136,16 @@ impl<'a> NameResolver<'a> {
     }
 
     fn index_names(&self, kind: EntityKind) -> BTreeMap<String, &'a str> {
-        let Snapshot { topology, users, channels, .. } = self.snapshot;
+        let Snapshot { topology, users, channels, user_ids, channel_ids, .. } = self.snapshot;
         let names: Box<dyn Iterator<Item = &'a str>> = match kind {
             EntityKind::Site => Box::new(topology.sites.values().map(|site| &*site.name)),
             EntityKind::Node => Box::new(topology.nodes.values().map(|node| &*node.name)),
-            EntityKind::User => Box::new(users.values().map(|user| &*user.name)),
-            EntityKind::Channel => Box::new(channels.values().map(|channel| &*channel.name)),
+            EntityKind::User => {
+                Box::new(user_ids.collect_irregular().into_iter().map(|id| &*users[&id].name))
+            }
+            EntityKind::Channel => {
+                Box::new(channel_ids.collect_irregular().into_iter().map(|id| &*channels[&id].name))
+            }
         };
         let irregular = names.filter(|name| normalize_spacing(name) != *name);
         irregular.map(|name| (fold_name(&normalize_spacing(name)), name)).collect()

@@ -13,6 +13,8 @@ use super::held_back::HeldBackOperations;
 use crate::state::NodeState;
 
 const MAX_DESCRIBED_LOSS_COUNT: usize = 50;
+/// Applying one operation costs about as much as visiting this many channels.
+const CHANNELS_PER_OPERATION: usize = 500;
 
 /// The losses that need a dispatcher's confirmation.
 pub struct SafetyRisks<'a> {
@@ -41,7 +43,8 @@ impl<'a> SafetyRisks<'a> {
 
     /// An invalid change has no risk, because it never applies.
     pub fn from_operations(state: &'a NodeState, operations: &[Operation]) -> Self {
-        let applied = has_safety_critical_channel(&state.snapshot)
+        let is_small = operations.len() * CHANNELS_PER_OPERATION < state.snapshot.channels.len();
+        let applied = (is_small || has_safety_critical_channel(&state.snapshot))
             .then(|| state.snapshot.apply_change(&Change { operations: operations.into() }));
         match applied {
             Some(Ok(applied)) => Self::from_snapshot(state, &applied.snapshot),

@@ -501,7 +501,7 @@ impl Control {
                     &mut self.jobs,
                 );
             }
-            Some(JobOutput::Fetched(_, None) | JobOutput::Dropped) | None => {}
+            Some(JobOutput::Fetched(_, None) | JobOutput::Finished) | None => {}
         }
     }
 
@@ -515,6 +515,11 @@ impl Control {
         (store.state, store.applied) = (batch.state, batch.position);
         let displaced = store.state.audit.take_displaced_segments();
         self.announcer.events.extend(displaced.into_iter().map(Event::AuditSegmentDisplaced));
+        if !batch.deltas.is_empty()
+            && let Some(compress) = store.state.audit.start_compression()
+        {
+            self.jobs.run_in_background(compress);
+        }
         match batch.node_command {
             Some(LogCommand::Admit(nonce)) => self.send_admission(nonce, batch.position.index),
             Some(LogCommand::AddVoter(node)) => {

@@ -35,7 +35,7 @@ pub(super) enum JobOutput {
     /// With the log index of the copied state. `None` if the update failed verification.
     Fetched(u64, Option<Box<FetchedState>>),
     Staging(StagingOutput),
-    Dropped,
+    Finished,
 }
 
 impl Job {
@@ -66,10 +66,10 @@ impl Jobs {
         self.push_job(true, Box::new(compute));
     }
 
-    pub fn drop_in_background(&mut self, value: impl Send + 'static) {
+    pub fn run_in_background(&mut self, work: impl FnOnce() + Send + 'static) {
         self.start_job(move || {
-            drop(value);
-            JobOutput::Dropped
+            work();
+            JobOutput::Finished
         });
     }
 

@@ -219,7 +219,7 @@ impl LargeRequests {
             self.staging.release_payload(now, change);
         }
         if let Some(prepared) = prepared {
-            jobs.drop_in_background(prepared);
+            jobs.run_in_background(|| drop(prepared));
         }
     }
 

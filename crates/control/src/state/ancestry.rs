@@ -24,7 +24,7 @@ impl State {
     pub(super) fn descends_from(&self, backup: &Self) -> bool {
         let Snapshot { revision, hash, .. } = backup.snapshot;
         let record = self.audit.iter_from(revision).next();
-        match (self.audit.bases.get(&revision), record) {
+        match (self.audit.bases.get(&revision).and_then(|base| base.get_routes()), record) {
             (Some(base), _) => base.hash == hash,
             (_, Some(record)) if record.get_revision() == revision => *record.hash == hash.0,
             _ => {
@@ -61,8 +61,7 @@ impl State {
         let is_removed =
             |id: &UserId| ancestor.users.contains_key(id) && !self.snapshot.users.contains_key(id);
         let (mut removed_users, mut snapshot) = (BTreeMap::new(), ancestor.clone());
-        let later_bases =
-            self.audit.bases.values().filter(|base| base.revision > ancestor.revision);
+        let later_bases = self.audit.iter_bases().filter(|base| base.revision > ancestor.revision);
         for base in std::iter::once(ancestor).chain(later_bases) {
             if base.recovery.replaced_revisions.get(&base.revision) == Some(&snapshot.revision) {
                 removed_users.extend(snapshot.users.into_iter().filter(|(id, _)| is_removed(id)));

@@ -482,7 +482,7 @@ impl State {
 
     /// Installs a snapshot that no audit record leads to.
     pub(super) fn replace_snapshot(&mut self, snapshot: Snapshot) {
-        self.audit.bases.insert(snapshot.revision, snapshot.clone());
+        self.audit.bases.insert(snapshot.revision, snapshot.clone().into());
         self.snapshot = snapshot;
     }
 }

@@ -1,11 +1,12 @@
 //! The audit records in revision order: compressed segments, and then the newest as they are.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, Vector};
 use prost::Message;
 use quayvox_routing::{DecodeError, Revision, Snapshot};
 
+use super::audit_base::AuditBase;
 use crate::{AuditRecord, AuditSegment};
 
 /// In bytes before compression. The oldest records leave the state past it.
@@ -21,9 +22,24 @@ pub struct AuditLog {
     pub(super) tail: Vector<Arc<AuditRecord>>,
     tail_size: usize,
     /// The snapshot at the start of each consecutive run of records.
-    pub(super) bases: OrdMap<Revision, Snapshot>,
+    pub(super) bases: OrdMap<Revision, AuditBase>,
     /// Displaced by new records, and not yet passed to the archive. They are not stored.
     displaced_segments: Vector<Arc<AuditSegment>>,
+    next_segment: NextSegment,
+}
+
+/// A record that fills a segment by itself, and that segment. It is no part of the log's value.
+#[derive(Clone, Debug, Default)]
+struct NextSegment(Option<Arc<(Arc<AuditRecord>, OnceLock<Arc<AuditSegment>>)>>);
+
+impl PartialEq for NextSegment {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+fn compress_record(record: &AuditRecord) -> Arc<AuditSegment> {
+    Arc::new(AuditSegment::new(vec![record.clone()]))
 }
 
 /// The segments of a log, and its encoded bases.
@@ -66,7 +82,7 @@ impl AuditLog {
 
     pub fn encode_segments(&self) -> Vec<u8> {
         let segments = self.segments.iter().map(|segment| AuditSegment::clone(segment)).collect();
-        let bases = self.bases.values().map(|base| base.encode()).collect();
+        let bases = self.iter_bases().map(Snapshot::encode).collect();
         SegmentsRecord { segments, bases }.encode_to_vec()
     }
 
@@ -77,7 +93,8 @@ impl AuditLog {
         let Some(&(first, _)) = self.bases.get_min() else { return Ok(()) };
         for base in bases {
             let base = Snapshot::decode(&base)?;
-            self.bases.extend((base.revision < first).then_some((base.revision, base)));
+            let revision = base.revision;
+            self.bases.extend((revision < first).then(|| (revision, AuditBase::from(base))));
         }
         for segment in segments.into_iter().rev() {
             if segment.get_last_revision() <= first {
@@ -86,6 +103,17 @@ impl AuditLog {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn iter_bases(&self) -> impl Iterator<Item = &Snapshot> {
+        self.bases.values().filter_map(AuditBase::get_routes)
+    }
+
+    /// Returns the work that compresses the newest record, if it is large, which would otherwise delay the change that
+    /// makes it a segment.
+    pub fn start_compression(&self) -> Option<impl FnOnce() + Send + use<>> {
+        let next = self.next_segment.0.clone().filter(|_| self.tail.len() == 1)?;
+        Some(move || _ = next.1.get_or_init(|| compress_record(&next.0)))
     }
 
     pub fn last(&self) -> Option<&Arc<AuditRecord>> {
@@ -133,6 +161,10 @@ impl AuditLog {
         while self.tail_size >= 2 * SEGMENT_SIZE + self.tail[0].encoded_len() {
             self.seal_segment();
         }
+        if self.tail.len() == 1 && self.tail_size >= SEGMENT_SIZE {
+            self.next_segment =
+                NextSegment(Some(Arc::new((self.tail[0].clone(), OnceLock::new()))));
+        }
         let displaced = Vector::from_iter(self.iter_segments_beyond(MAX_AUDIT_SIZE).cloned());
         self.displaced_segments.append(displaced);
         self.trim_segments(MAX_AUDIT_SIZE);
@@ -168,7 +200,7 @@ impl AuditLog {
     pub(super) fn rebuild_revision(&self, revision: Revision) -> Option<Snapshot> {
         let base =
             self.bases.get_prev(&revision).filter(|(base, _)| base.lineage == revision.lineage);
-        let mut snapshot = base?.1.clone();
+        let mut snapshot = base?.1.get_routes()?.clone();
         let base = snapshot.revision;
         let mut records = self.iter_from(base).filter(|record| record.get_revision() > base);
         while snapshot.revision != revision {
@@ -183,14 +215,10 @@ impl AuditLog {
             && let Some(oldest) = self.pop_segment()
         {
             let base = self.bases.remove(&oldest.get_base_revision());
-            let advanced = base.and_then(|base| {
-                oldest.decode_records().iter().try_fold(base, |snapshot, record| {
-                    Some(snapshot.apply_delta(&record.delta).ok()?.snapshot)
-                })
-            });
             // Earlier bases belong to runs that have ended.
             self.bases = self.bases.split(&oldest.get_base_revision()).1;
-            self.bases.extend(advanced.map(|snapshot| (snapshot.revision, snapshot)));
+            self.bases
+                .extend(base.map(|base| (oldest.get_last_revision(), base.advance_lazily(oldest))));
         }
     }
 
@@ -206,10 +234,15 @@ impl AuditLog {
             size += next.encoded_len();
             records.extend(self.tail.pop_front().map(Arc::unwrap_or_clone));
         }
-        let segment = AuditSegment::new(records);
+        let segment = match self.next_segment.0.take() {
+            Some(next) if records[..] == *std::slice::from_ref(&*next.0) => {
+                next.1.get_or_init(|| compress_record(&next.0)).clone()
+            }
+            _ => Arc::new(AuditSegment::new(records)),
+        };
         self.tail_size -= size;
         self.segments_size += segment.plain_size as usize;
-        self.segments.push_back(Arc::new(segment));
+        self.segments.push_back(segment);
     }
 
     fn pop_segment(&mut self) -> Option<Arc<AuditSegment>> {

@@ -195,7 +195,7 @@ impl State {
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
             keys: (&self.results).into(),
-            audit_bases: self.audit.bases.values().map(|base| base.encode().into()).collect(),
+            audit_bases: self.audit.iter_bases().map(|base| base.encode().into()).collect(),
             administration_log: clone_records(self.administration_log.iter()),
             dropped_administration_records: Some(self.administration_log.dropped.clone())
                 .filter(|dropped| *dropped != DroppedRecords::default()),
@@ -279,7 +279,7 @@ impl State {
         };
         for base in record.audit_bases {
             let base = Snapshot::decode(&base)?;
-            state.audit.bases.insert(base.revision, base);
+            state.audit.bases.insert(base.revision, base.into());
         }
         for segment in damaged {
             let (base, last) = (segment.get_base_revision(), segment.get_last_revision());

@@ -221,10 +221,13 @@ impl InverseBuilder<'_> {
             Some(new) => {
                 let is_renamed = (&*name, &old.number) != (new.get_plain_name(), &new.number);
                 let has_number = is_renamed && (old.number.is_some() || new.number.is_some());
-                let mut user = new.build_reference();
-                let mut owners = self.before.collect_namesakes(new.get_plain_name());
-                owners.extend(self.before.find_user_by_number(new.get_plain_name()));
-                if has_number || (is_renamed && owners.iter().any(|other| other.id != id)) {
+                let (mut user, before) = (new.build_reference(), self.before);
+                let is_name_taken = || {
+                    let mut owners = before.collect_namesakes(new.get_plain_name());
+                    owners.extend(before.find_user_by_number(new.get_plain_name()));
+                    owners.iter().any(|other| other.id != id)
+                };
+                if has_number || (is_renamed && is_name_taken()) {
                     let name = self.build_temporary_name(id.0);
                     let user = std::mem::replace(&mut user, name.clone());
                     let (name, number) = (Some(name), has_number.then(String::new));
@@ -257,8 +260,8 @@ impl InverseBuilder<'_> {
         }
         for channel in before.iter_user_channels(old) {
             let could_speak = channel.speakers.contains_key(&old.id);
-            let can_speak = after.get_speak_right(old.id, channel.id).is_some();
-            if !new.channels.contains(&channel.id) || could_speak != can_speak {
+            let can_speak = || after.get_speak_right(old.id, channel.id).is_some();
+            if !new.channels.contains(&channel.id) || could_speak != can_speak() {
                 self.push(
                     Phase::Route,
                     Operation::join_channel(&user, &channel.name, !could_speak),

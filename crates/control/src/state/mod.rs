@@ -4,6 +4,7 @@ mod administration_log;
 mod alert_log;
 mod ancestry;
 mod apply;
+mod audit_base;
 mod audit_gaps;
 mod audit_log;
 mod audit_segment;

@@ -63,17 +63,24 @@ impl State {
         let max_version = command.base_version.map_or(before.revision.version, Version);
         let change = PreparedChange::new(before, command.change.clone(), max_version)?;
         let preview = change.build_preview();
-        if !request.sites.is_empty() {
-            check_sites(&request, &change.decode_prepared_operations(), before, &preview).ok()?;
-        }
-        if command.is_unconfirmed {
-            check_losses(command, before, &preview).ok()?;
-        }
-        let usage = self.usage.clone().get_usage(before).check_limits(before, &preview).ok()?;
-        let mut enrolments = self.enrolments.clone();
-        enrolments.record_headsets(&request.build_origin()?, before, &preview).ok()?;
-        enrolments.headsets.ptr_eq(&self.enrolments.headsets).then_some(())?;
-        let inverse = InverseParts::new(&request, before, &preview)?;
+        let check_change = || {
+            if !request.sites.is_empty() {
+                check_sites(&request, &change.decode_prepared_operations(), before, &preview)
+                    .ok()?;
+            }
+            if command.is_unconfirmed {
+                check_losses(command, before, &preview).ok()?;
+            }
+            let mut enrolments = self.enrolments.clone();
+            enrolments.record_headsets(&request.build_origin()?, before, &preview).ok()?;
+            enrolments.headsets.ptr_eq(&self.enrolments.headsets).then_some(())?;
+            self.usage.clone().get_usage(before).check_limits(before, &preview).ok()
+        };
+        // Each takes about a fifth of the preparation.
+        let (inverse, usage) = std::thread::scope(|scope| {
+            let checks = std::thread::Builder::new().spawn_scoped(scope, check_change).ok()?;
+            InverseParts::new(&request, before, &preview).zip(checks.join().ok()?)
+        })?;
         Some(PreparedRequest { request: request.into_owned(), change, inverse, usage })
     }
 

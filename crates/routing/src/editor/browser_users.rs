@@ -3,6 +3,16 @@
 use super::*;
 use crate::operation::PutBrowserUser;
 
+impl User {
+    /// Fails unless the user may have a route to `target`, which belongs to `site`.
+    pub(super) fn check_reach(&self, target: &str, site: Option<SiteId>) -> EditResult {
+        if self.may_reach_site(site) {
+            return Ok(());
+        }
+        Err(OperationError::OutsideSites { user: self.name.to_string(), target: target.into() })
+    }
+}
+
 impl Snapshot {
     pub(super) fn put_browser_user(
         &mut self,
@@ -23,21 +33,7 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Fails unless `user` may have a route to `target`, which belongs to `site`.
-    pub(super) fn check_reach(
-        &self,
-        user: UserId,
-        target: &str,
-        site: Option<SiteId>,
-    ) -> EditResult {
-        let user = &self.users[&user];
-        if user.may_reach_site(site) {
-            return Ok(());
-        }
-        Err(OperationError::OutsideSites { user: user.name.to_string(), target: target.into() })
-    }
-
-    /// Ends the memberships and the call of user `id` that [`Self::check_reach`] would refuse.
+    /// Ends the memberships and the call of user `id` that [`User::check_reach`] would refuse.
     pub(super) fn end_unreachable_routes(&mut self, id: UserId, edits: &mut RightEdits) {
         let user = self.users[&id].clone();
         for channel in &user.channels {

@@ -30,7 +30,7 @@ impl Snapshot {
             ..ChannelSlice::default()
         };
         for (party, other) in [(caller, callee), (callee, caller)] {
-            self.check_reach(party, &self.users[&other].name, self.users[&other].site)?;
+            self.users[&party].check_reach(&self.users[&other].name, self.users[&other].site)?;
             let user = self.edit_user_status(party);
             user.call = Some(id);
             let (name, right_id) = (user.name.clone(), RightId::from_channel(id));

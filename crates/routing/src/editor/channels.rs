@@ -5,15 +5,15 @@ use crate::operation::{AddChannel, Join, Leave, Move, UpdateChannel};
 
 impl Snapshot {
     pub(super) fn resolve_channel(&self, name: &str) -> EditResult<ChannelId> {
-        Ok(require_entity(self.find_channel(name), EntityKind::Channel, name)?.id)
+        require_entity(self.channel_ids.get(&fold_name(name)), EntityKind::Channel, name)
     }
 
     fn resolve_member(&self, user: &str, channel: &str) -> EditResult<(UserId, ChannelId)> {
-        let (user_id, channel_id) = (self.resolve_user(user)?, self.resolve_channel(channel)?);
-        if !self.users[&user_id].channels.contains(&channel_id) {
+        let (member, channel_id) = (self.require_user(user)?, self.resolve_channel(channel)?);
+        if !member.channels.contains(&channel_id) {
             return Err(OperationError::NotMember { user: user.into(), channel: channel.into() });
         }
-        Ok((user_id, channel_id))
+        Ok((member.id, channel_id))
     }
 
     fn edit_channel(&mut self, id: ChannelId) -> &mut Channel {
@@ -23,7 +23,7 @@ impl Snapshot {
     pub(super) fn edit_slice(&mut self, id: ChannelId) -> &mut ChannelSlice {
         let version = self.revision.version;
         // The signed hash covers these versions, so every node and every replay must set them.
-        if let Some(call) = self.channels[&id].call {
+        if let Some(call) = id.is_call().then(|| self.channels[&id].call).flatten() {
             self.edit_user_status(call.caller);
             self.edit_user_status(call.callee);
         }
@@ -100,7 +100,7 @@ impl Snapshot {
         self.insert_member(
             user,
             self.resolve_channel(&operation.channel)?,
-            !operation.listen_only,
+            |_| !operation.listen_only,
             edits,
         )
     }
@@ -121,64 +121,88 @@ impl Snapshot {
         if from == to {
             return Err(OperationError::SameChannel(operation.to.clone()));
         }
-        let may_speak = [from, to].iter().any(|id| self.channels[id].speakers.contains_key(&user));
-        self.remove_member(user, from, edits);
-        self.insert_member(user, to, may_speak, edits)
+        let could_speak = self.remove_member(user, from, edits);
+        self.insert_member(user, to, |can_speak| can_speak || could_speak, edits)
     }
 
+    /// `may_speak` gets whether the user has the speak right already.
     fn insert_member(
         &mut self,
         user: UserId,
         channel: ChannelId,
-        may_speak: bool,
+        may_speak: impl FnOnce(bool) -> bool,
         edits: &mut RightEdits,
     ) -> EditResult {
-        if let Err(index) = self.users[&user].channels.binary_search(&channel) {
-            self.check_reach(user, &self.channels[&channel].name, self.channels[&channel].site)?;
-            let member = self.edit_user(user);
-            if member.channels.len() >= MAX_CHANNELS_PER_USER {
-                return Err(OperationError::TooManyChannels(member.name.to_string()));
+        let mut membership = self.edit_membership(user, channel);
+        let Membership { user, channel, version } = &mut membership;
+        if let Err(index) = user.channels.binary_search(&channel.id) {
+            user.check_reach(&channel.name, channel.site)?;
+            if user.channels.len() >= MAX_CHANNELS_PER_USER {
+                return Err(OperationError::TooManyChannels(user.name.to_string()));
             }
-            member.channels.insert(index, channel);
-            self.edit_channel(channel).listeners.insert(user);
+            user.record_edit(*version);
+            user.channels.insert(index, channel.id);
+            channel.listeners.insert(user.id);
         }
-        self.set_speak_right(user, channel, may_speak, edits);
+        membership.set_speak_right(may_speak, edits);
         Ok(())
     }
 
+    /// Returns whether the user had the speak right.
     pub(super) fn remove_member(
         &mut self,
         user: UserId,
         channel: ChannelId,
         edits: &mut RightEdits,
-    ) {
-        self.set_speak_right(user, channel, false, edits);
-        self.edit_user(user).channels.retain(|id| *id != channel);
-        self.edit_channel(channel).listeners.remove(&user);
+    ) -> bool {
+        let mut membership = self.edit_membership(user, channel);
+        membership.user.record_edit(membership.version);
+        membership.user.channels.retain(|id| *id != channel);
+        membership.channel.listeners.remove(&user);
+        membership.set_speak_right(|_| false, edits)
     }
 
-    /// An existing right keeps its `speak_since`.
+    fn edit_membership(&mut self, user: UserId, channel: ChannelId) -> Membership<'_> {
+        Membership {
+            user: Arc::make_mut(&mut self.users[&user]),
+            channel: Arc::make_mut(&mut self.channels[&channel]),
+            version: self.revision.version,
+        }
+    }
+}
+
+/// A user and a channel that is no call, each looked up once: lookups are most of a roster's cost.
+struct Membership<'a> {
+    user: &'a mut User,
+    channel: &'a mut Channel,
+    version: Version,
+}
+
+impl Membership<'_> {
+    /// An existing right keeps its `speak_since`. Returns whether there was one.
     fn set_speak_right(
         &mut self,
-        user: UserId,
-        channel: ChannelId,
-        may_speak: bool,
+        may_speak: impl FnOnce(bool) -> bool,
         edits: &mut RightEdits,
-    ) {
-        if self.channels[&channel].speakers.contains_key(&user) == may_speak {
-            return;
+    ) -> bool {
+        let Self { user, channel, version } = self;
+        let could_speak = channel.speakers.contains_key(&user.id);
+        if may_speak(could_speak) == could_speak {
+            return could_speak;
         }
-        edits.record_edit(user, &self.channels[&channel]);
-        let right_id = RightId::from_channel(channel);
-        let speak_since = self.revision.version;
-        let member = self.edit_user(user);
-        let speaker =
-            Speaker { name: member.name.clone(), right_id, speak_since, muted: member.muted };
-        let speakers = &mut self.edit_slice(channel).speakers;
-        if may_speak {
-            speakers.insert(user, speaker);
+        edits.record_edit(user.id, channel);
+        user.record_edit(*version);
+        let slice = Arc::make_mut(&mut channel.slice);
+        slice.changed_at = *version;
+        if could_speak {
+            slice.speakers.remove(&user.id);
         } else {
-            speakers.remove(&user);
+            let (name, right_id) = (user.name.clone(), RightId::from_channel(slice.id));
+            slice.speakers.insert(
+                user.id,
+                Speaker { name, right_id, speak_since: *version, muted: user.muted },
+            );
         }
+        could_speak
     }
 }

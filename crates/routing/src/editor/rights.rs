@@ -30,18 +30,21 @@ impl RightEdits {
     /// Gives each created right its id. Only the change's effect counts, not its operations: a
     /// roster pairs a user's old and new channels into moves in arbitrary order.
     pub fn assign_ids(mut self, snapshot: &mut Snapshot) {
-        // The sort is stable, so each right keeps its state before the change.
+        // The sort is stable, so a right's first edit has its state before the change.
         self.0.sort_by_key(|(user, channel, _)| (*user, *channel));
-        self.0.dedup_by_key(|(user, channel, _)| (*user, *channel));
+        let (mut ended, mut successors) = (Vec::<PreviousRight>::new(), Vec::new());
         for edits in self.0.chunk_by(|left, right| left.0 == right.0) {
             let user = edits[0].0;
             let Some(mut ended_id) = snapshot.users.get(&user).map(|user| user.ended_right_id)
             else {
                 continue;
             };
-            let (mut ended, mut successors) = (Vec::new(), Vec::new());
-            for &(_, channel, previous) in edits {
-                if snapshot.get_speak_right(user, channel).is_none() {
+            ended.clear();
+            successors.clear();
+            for edits in edits.chunk_by(|left, right| left.1 == right.1) {
+                let (_, channel, previous) = edits[0];
+                // Each edit reverses the one before it.
+                if edits[edits.len() - 1].2.is_some() {
                     ended.extend(previous);
                     continue;
                 }

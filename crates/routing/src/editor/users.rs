@@ -3,6 +3,12 @@
 use super::*;
 use crate::operation::{AddHeadset, AddUser, RevokeHeadset, UpdateUser};
 
+impl User {
+    pub(super) fn record_edit(&mut self, version: Version) {
+        (self.changed_at, self.edited_at) = (version, None);
+    }
+}
+
 impl Snapshot {
     pub(super) fn resolve_user(&self, name: &str) -> EditResult<UserId> {
         Ok(self.require_user(name)?.id)
@@ -26,7 +32,7 @@ impl Snapshot {
 
     pub(super) fn edit_user(&mut self, id: UserId) -> &mut User {
         let user = Arc::make_mut(&mut self.users[&id]);
-        (user.changed_at, user.edited_at) = (self.revision.version, None);
+        user.record_edit(self.revision.version);
         user
     }
 

@@ -86,8 +86,20 @@ impl TcpProxy {
             );
             // The arrival times of the latest `WINDOW_SEGMENT_COUNT` segments.
             let mut window = VecDeque::from([HarnessTime(0); WINDOW_SEGMENT_COUNT]);
-            while let Some((read_at, segment)) = segments.recv().await {
+            let mut next = None;
+            while let Some((read_at, mut segment)) = match next.take() {
+                None => segments.recv().await,
+                unsent => unsent,
+            } {
                 let mut sent_at = window.pop_front().map_or(read_at, |time| time.max(read_at));
+                // As in TCP, the writes that have waited for the window share a segment.
+                while let Ok((read_at, bytes)) = segments.try_recv() {
+                    if read_at > sent_at || segment.len() + bytes.len() > SEGMENT_SIZE {
+                        next = Some((read_at, bytes));
+                        break;
+                    }
+                    segment.extend(bytes);
+                }
                 let arrival = loop {
                     paths.conditions = self.conditions.borrow().clone();
                     match paths.transmit_packet(sent_at, source, destination, segment.len()).min() {

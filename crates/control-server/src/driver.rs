@@ -10,9 +10,10 @@ use jiff::Timestamp;
 use quayvox_control::{
     AlertRecorder, Control, Event, HeadsetRequests, JobResult, Outcome, RequestId,
 };
+use quayvox_node::process::release_free_memory;
 use quayvox_node::{Clock, EventLoop, JobPool, Renewal};
 use quayvox_protocol::distribution::{RelayReport, RelayToControl};
-use quayvox_routing::{NodeId, Role};
+use quayvox_routing::{NodeId, Role, Snapshot};
 use tokio::sync::oneshot;
 
 use crate::audit_archive::ArchiveStatus;
@@ -21,6 +22,7 @@ use crate::soft_state::SoftStateThread;
 use crate::state::NodeState;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 /// A large change is compressed while it is prepared, or while a checkpoint is encoded.
 const BACKGROUND_THREAD_COUNT: usize = 2;
 
@@ -35,6 +37,8 @@ pub struct Driver {
     soft_state: SoftStateThread,
     inputs: mpsc::Receiver<Input>,
     replies: HashMap<RequestId, oneshot::Sender<Outcome>>,
+    evicted_snapshots: Vec<Snapshot>,
+    next_memory_release_at: Instant,
     state: NodeState,
     published_state: Arc<ArcSwap<NodeState>>,
 }
@@ -43,11 +47,13 @@ impl Driver {
     pub fn new(
         mut control: Control,
         clock: Clock,
-        event_loop: EventLoop,
+        mut event_loop: EventLoop,
         renewal: Renewal,
         state: NodeState,
     ) -> io::Result<(Self, ControlHandle)> {
         control.offload_jobs();
+        // With large routes it takes up to 100 ms, so a job does it.
+        event_loop.disable_memory_release();
         let jobs = JobPool::spawn(&event_loop.get_waker(), BACKGROUND_THREAD_COUNT)?;
         let soft_state = SoftStateThread::spawn(state.soft.clone(), event_loop.get_waker())?;
         let (sender, inputs) = mpsc::channel();
@@ -65,6 +71,8 @@ impl Driver {
             soft_state,
             inputs,
             replies,
+            evicted_snapshots: Vec::new(),
+            next_memory_release_at: Instant::now(),
             state,
             published_state,
         };
@@ -148,7 +156,9 @@ impl Driver {
         self.state.soft = self.soft_state.get_state();
         self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
-        self.state.snapshot_cache.record_large_change(Instant::now(), &self.state.replicated);
+        let evicted =
+            self.state.snapshot_cache.record_large_change(Instant::now(), &self.state.replicated);
+        self.evicted_snapshots.extend(evicted);
         self.state.revocation_preview = self.control.get_revocation_preview().cloned();
         self.state.soft.routes = self.state.replicated.snapshot.clone();
         self.update_clock();
@@ -242,7 +252,16 @@ impl Driver {
             soft.quality.mark_running(Timestamp::now());
             soft.record_outages(Instant::now(), Timestamp::now(), &snapshot.topology);
         });
-        snapshot_cache.record_snapshot(Instant::now(), &replicated.snapshot);
+        let evicted = snapshot_cache.record_snapshot(Instant::now(), &replicated.snapshot);
+        // No published state shares the earlier ones by now.
+        let evicted = std::mem::replace(&mut self.evicted_snapshots, evicted);
+        if !evicted.is_empty() {
+            self.jobs.run_in_background(|| drop(evicted));
+        }
+        if Instant::now() >= self.next_memory_release_at {
+            self.next_memory_release_at = Instant::now() + MEMORY_RELEASE_INTERVAL;
+            self.jobs.run_in_background(release_free_memory);
+        }
         // A removed node may stay a voter for a while, and restarts only if its credentials list it.
         if topology.nodes.contains_key(&status.node) || !status.voters.contains(&status.node) {
             self.renewal.synchronize(self.clock.now(), topology, self.event_loop.get_transport());

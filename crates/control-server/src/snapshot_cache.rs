@@ -19,31 +19,46 @@ const MIN_LARGE_DELTA_SIZE: usize = 32 << 10;
 #[derive(Clone, Default)]
 pub struct SnapshotCache {
     recent: OrdMap<Revision, (Instant, Snapshot)>,
+    /// The result of the latest large change.
+    large_revision: Revision,
     pub checkpoints: Arc<Checkpoints>,
 }
 
 impl SnapshotCache {
-    pub fn record_snapshot(&mut self, now: Instant, snapshot: &Snapshot) {
+    /// Returns the snapshots that leave the cache. Freeing them can take tens of milliseconds.
+    pub fn record_snapshot(&mut self, now: Instant, snapshot: &Snapshot) -> Vec<Snapshot> {
         if !self.recent.contains_key(&snapshot.revision) {
             self.recent.insert(snapshot.revision, (now, snapshot.clone()));
         }
-        while self.recent.len() > MIN_COUNT
-            && let Some(&(oldest, (recorded_at, _))) = self.recent.get_min()
-            && now - recorded_at > RETENTION
-        {
-            self.recent.remove(&oldest);
-        }
+        self.remove_oldest(|count, _, recorded_at| {
+            count > MIN_COUNT && now - recorded_at > RETENTION
+        })
     }
 
     /// Records the routes of `state` if a large change produced them, so that no reader replays it.
-    pub fn record_large_change(&mut self, now: Instant, state: &State) {
-        if state
-            .audit
-            .last()
-            .is_some_and(|record| record.delta.encoded_len() >= MIN_LARGE_DELTA_SIZE)
-        {
-            self.record_snapshot(now, &state.snapshot);
+    /// Routes share little memory across such a change, so those before the previous one are dropped.
+    pub fn record_large_change(&mut self, now: Instant, state: &State) -> Vec<Snapshot> {
+        let revision = state.snapshot.revision;
+        let size = state.audit.last().map_or(0, |record| record.delta.encoded_len());
+        if size < MIN_LARGE_DELTA_SIZE || self.recent.contains_key(&revision) {
+            return Vec::new();
         }
+        self.recent.insert(revision, (now, state.snapshot.clone()));
+        let previous = std::mem::replace(&mut self.large_revision, revision);
+        self.remove_oldest(|_, revision, _| revision < previous)
+    }
+
+    fn remove_oldest(
+        &mut self,
+        is_removed: impl Fn(usize, Revision, Instant) -> bool,
+    ) -> Vec<Snapshot> {
+        let mut removed = Vec::new();
+        while let Some(&(oldest, (recorded_at, _))) = self.recent.get_min()
+            && is_removed(self.recent.len(), oldest, recorded_at)
+        {
+            removed.extend(self.recent.remove(&oldest).map(|(_, snapshot)| snapshot));
+        }
+        removed
     }
 
     /// Returns `None` if the audit log of `state` does not cover `revision`.

@@ -6,13 +6,13 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use crate::Waker;
 use crate::process::{lower_thread_priority, unpin_thread};
 
-type Job<R> = Box<dyn FnOnce() -> R + Send>;
+type Job<R> = Box<dyn FnOnce() -> Option<R> + Send>;
 
 /// The first thread runs only urgent jobs, so that none of them waits for another kind.
 pub struct JobPool<R> {
     /// Each thread's queue, and its number of unfinished jobs.
     threads: Vec<(Sender<Job<R>>, usize)>,
-    results: Receiver<(usize, R)>,
+    results: Receiver<(usize, Option<R>)>,
 }
 
 impl<R: Send + 'static> JobPool<R> {
@@ -40,16 +40,32 @@ impl<R: Send + 'static> JobPool<R> {
     }
 
     pub fn submit_job(&mut self, is_urgent: bool, job: impl FnOnce() -> R + Send + 'static) {
+        self.queue_job(is_urgent, Box::new(|| Some(job())));
+    }
+
+    /// For work that has no result.
+    pub fn run_in_background(&mut self, work: impl FnOnce() + Send + 'static) {
+        self.queue_job(
+            false,
+            Box::new(|| {
+                work();
+                None
+            }),
+        );
+    }
+
+    fn queue_job(&mut self, is_urgent: bool, job: Job<R>) {
         let (urgent, others) = self.threads.split_first_mut().expect("there is an urgent thread");
         let others = others.iter_mut().filter(|_| !is_urgent);
         let (sender, job_count) = others.min_by_key(|(_, job_count)| *job_count).unwrap_or(urgent);
         *job_count += 1;
-        sender.send(Box::new(job)).expect("a panic in a job aborts the process");
+        sender.send(job).expect("a panic in a job aborts the process");
     }
 
     pub fn poll_result(&mut self) -> Option<R> {
-        let (index, result) = self.results.try_recv().ok()?;
-        self.threads[index].1 -= 1;
-        Some(result)
+        self.results.try_iter().find_map(|(index, result)| {
+            self.threads[index].1 -= 1;
+            result
+        })
     }
 }

@@ -69,6 +69,20 @@ struct SnapshotRecord {
     restores: Vec<RestoreRecord>,
 }
 
+const USERS_TAG: u32 = 7;
+const CHANNELS_TAG: u32 = 8;
+
+/// The last fields of [`SnapshotRecord`].
+#[derive(prost::Message)]
+struct RecoveryRecord {
+    #[prost(fixed64, repeated, tag = 9)]
+    request_digests: Vec<u64>,
+    #[prost(bytes, tag = 10)]
+    credential_list: Vec<u8>,
+    #[prost(message, repeated, tag = 11)]
+    restores: Vec<RestoreRecord>,
+}
+
 #[derive(Clone, PartialEq, prost::Message)]
 struct RestoreRecord {
     #[prost(uint32, tag = 1)]
@@ -206,7 +220,6 @@ impl Snapshot {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let channels = self.channels.values().map(|channel| ChannelRecord::new(channel, channel));
         let restores =
             self.recovery.replaced_revisions.iter().map(|(first, replaced)| RestoreRecord {
                 lineage: first.lineage.0,
@@ -221,13 +234,27 @@ impl Snapshot {
             hash: self.hash.0.to_vec(),
             created: self.created,
             topology: self.topology.as_ref().into(),
-            users: self.users.values().map(|user| user.as_ref().into()).collect(),
-            channels: channels.collect(),
+            ..SnapshotRecord::default()
+        };
+        // The fields follow in the order of their tags, without a record of all entities in memory.
+        let mut bytes = record.encode_to_vec();
+        for user in self.users.values() {
+            encoding::message::encode(USERS_TAG, &UserRecord::from(user.as_ref()), &mut bytes);
+        }
+        for channel in self.channels.values() {
+            encoding::message::encode(
+                CHANNELS_TAG,
+                &ChannelRecord::new(channel, channel),
+                &mut bytes,
+            );
+        }
+        let recovery = RecoveryRecord {
             request_digests: self.recovery.request_digests.iter().copied().collect(),
             credential_list: self.recovery.credential_list.to_vec(),
             restores: restores.collect(),
         };
-        record.encode_to_vec()
+        recovery.encode_raw(&mut bytes);
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {

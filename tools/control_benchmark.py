@@ -28,6 +28,7 @@ from local_cluster import QUAYVOX, Cluster, run_cluster, run_process, wait_until
 
 SITE_COUNT = 4
 MAX_USER_COUNT = 200_000
+CREDENTIALS_PER_REQUEST = 5000
 RATE_PROCESS_COUNT = 6
 RATE_THREAD_COUNT = 16
 RATE_DURATION_S = 3
@@ -160,6 +161,12 @@ class Benchmark:
         path = "/v1/rosters/apply?create_users=true"
         self.measure_request("import", path, self.build_roster(0), ["probe"])
 
+    def enrol_headsets(self) -> None:
+        users = [format_user_name(index) for index in range(self.user_count)]
+        for start in range(0, self.user_count, CREDENTIALS_PER_REQUEST):
+            body = {"key": str(start), "users": users[start : start + CREDENTIALS_PER_REQUEST]}
+            self.cluster.fetch_bytes("/v1/credentials", body)
+
     def measure_rosters(self) -> None:
         """Each roster moves every user, including those who are muted meanwhile."""
         users = [format_user_name(index) for index in range(0, self.user_count, 97)]
@@ -245,6 +252,7 @@ class Benchmark:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--users", type=int, default=90_000, help="one more is added")
+    parser.add_argument("--headsets", action="store_true", help="enrol one for each user")
     parser.add_argument("--binary", default=QUAYVOX)
     parser.add_argument("--steps", nargs="*", choices=STEPS, default=STEPS)
     arguments = parser.parse_args()
@@ -256,6 +264,8 @@ def main() -> None:
     ):
         benchmark = Benchmark(cluster, arguments.users, processes)
         benchmark.load_users()
+        if arguments.headsets:
+            benchmark.enrol_headsets()
         if "roster" in arguments.steps:
             benchmark.measure_rosters()
         if "rate" in arguments.steps:

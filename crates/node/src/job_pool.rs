@@ -4,6 +4,7 @@ use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use crate::Waker;
+use crate::logging::log_if_slow;
 use crate::process::{lower_thread_priority, unpin_thread};
 
 type Job<R> = Box<dyn FnOnce() -> Option<R> + Send>;
@@ -29,8 +30,9 @@ impl<R: Send + 'static> JobPool<R> {
                     lower_thread_priority();
                 }
                 for job in jobs {
+                    let result = log_if_slow(name, job);
                     // The state machine's thread may have stopped.
-                    let _ = result_sender.send((index, job()));
+                    let _ = result_sender.send((index, result));
                     waker.wake();
                 }
             })?;

@@ -2,6 +2,7 @@
 
 use std::io::IsTerminal;
 use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
@@ -50,6 +51,17 @@ pub fn init_logging(config: LogConfig) {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).try_init(),
         LogFormat::Json => builder.json().flatten_event(true).try_init(),
     };
+}
+
+/// Logs at level debug if `work` takes long enough to delay a change noticeably.
+pub(crate) fn log_if_slow<T>(kind: &str, work: impl FnOnce() -> T) -> T {
+    const MIN_DURATION: Duration = Duration::from_millis(20);
+    let started_at = Instant::now();
+    let result = work();
+    if started_at.elapsed() >= MIN_DURATION {
+        tracing::debug!(duration_ms = started_at.elapsed().as_millis(), "slow {kind}");
+    }
+    result
 }
 
 pub(crate) fn get_lost_record_count() -> u64 {

@@ -57,6 +57,10 @@ impl Delta {
         self.recovery.as_ref()
     }
 
+    pub fn get_encoded_change(&self) -> &Bytes {
+        &self.change
+    }
+
     pub fn decode_change(&self) -> Result<Change, DecodeError> {
         Change::decode(&self.change)
     }
@@ -168,14 +172,14 @@ impl Snapshot {
         let retained = partial.delta.decode_change().ok()?;
         let change = prepared.encode_retained(remainder, &retained);
         let delta = Delta { change, sizes_sites: true, ..partial.delta.clone() };
-        let snapshot = self.merge_prepared(
+        let (snapshot, affected) = self.merge_prepared(
             prepared,
             (remainder, &retained),
             &partial.snapshot,
             &delta,
             Some(usage),
         )?;
-        Some(self.clear_unused_flags(Applied { affected: snapshot.diff(self), snapshot, delta }))
+        Some(self.clear_unused_flags(Applied { affected, snapshot, delta }))
     }
 
     fn merge_prepared(
@@ -185,12 +189,12 @@ impl Snapshot {
         partial: &Self,
         delta: &Delta,
         usage: Option<&mut Usage>,
-    ) -> Option<Self> {
+    ) -> Option<(Self, Affected)> {
         let operation_count = records::split_operations(&delta.change).count();
         let has_site_edit = prepared.has_site_edit(remainder)
             || retained.operations.iter().any(Operation::affects_site_sizes);
         (operation_count > 0).then_some(())?;
-        let mut snapshot =
+        let (mut snapshot, mut affected) =
             prepared.merge_results(remainder, [self, partial], |before, after| {
                 usage.is_none_or(|usage| usage.try_advance(before, after))
             })?;
@@ -198,11 +202,16 @@ impl Snapshot {
         if delta.sizes_sites {
             snapshot.size_sites(operation_count, has_site_edit, self.users.len());
         }
-        Some(snapshot)
+        affected.topology = snapshot.topology != self.topology;
+        Some((snapshot, affected))
     }
 
     /// Takes the item of `prepared` that `delta` commits, if any, and returns the next snapshot.
-    fn try_prepared(&self, delta: &Delta, prepared: &mut Vec<PreparedChange>) -> Option<Self> {
+    fn try_prepared(
+        &self,
+        delta: &Delta,
+        prepared: &mut Vec<PreparedChange>,
+    ) -> Option<(Self, Affected)> {
         let (index, remainder) = prepared.iter().enumerate().find_map(|(index, prepared)| {
             Some((index, prepared.select_committed_remainder(self, &delta.change)?))
         })?;
@@ -254,7 +263,10 @@ impl Snapshot {
         for delta in deltas {
             snapshot.check_base(delta)?;
             match snapshot.try_prepared(delta, prepared) {
-                Some(next) => snapshot = next,
+                Some((snapshot, affected)) if deltas.len() == 1 => {
+                    return Ok(AppliedBatch { snapshot, affected, intermediate_revisions });
+                }
+                Some((next, _)) => snapshot = next,
                 None => snapshot.advance_in_place(&delta.decode_change()?, delta)?,
             }
             intermediate_revisions.push((snapshot.revision, snapshot.hash));

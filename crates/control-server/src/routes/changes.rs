@@ -70,8 +70,12 @@ pub async fn build_change_command(
     let is_large = operations.len() > MAX_INLINE_OPERATION_COUNT;
     let build_command = || {
         let mut change = Change { operations };
-        let unresolved_change = change.encode();
-        resolve_operations(&state.snapshot, &mut change.operations);
+        // A roster's plan has resolved its names.
+        let unresolved_change = template.roster_scope.is_none().then(|| {
+            let encoded = change.encode();
+            resolve_operations(&state.snapshot, &mut change.operations);
+            encoded
+        });
         follow_renames(&mut change.operations, badges.len(), &state.snapshot);
         match state.get_key_result(&caller.actor, &key) {
             Some(Ok(revision)) => authorize_retry(caller, &state, revision.version)?,
@@ -92,7 +96,9 @@ pub async fn build_change_command(
         let badges = Vec::from_iter(badges.iter().map(|entry| &entry.badge));
         HttpResult::Ok(ChangeCommand {
             badges: hash_badges(caller, &state, &badges)?,
-            unresolved_change: (unresolved_change != change).then(|| unresolved_change.into()),
+            unresolved_change: unresolved_change
+                .filter(|unresolved| *unresolved != change)
+                .map(Into::into),
             change: change.into(),
             expected_version: expected_version.map(|version| version.0),
             base_version: base_version.map(|version| version.0),

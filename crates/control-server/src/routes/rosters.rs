@@ -391,7 +391,7 @@ async fn apply_roster(
         }
         let request = ChangeRequest {
             key: key.clone(),
-            operations: operations.clone(),
+            operations,
             badges: Vec::new(),
             expected_version: query.expected_version.map(Version),
             base_version: Some(revision.version),
@@ -403,9 +403,10 @@ async fn apply_roster(
         };
         let template = ChangeCommand { conflict_rule: conflict_rule.into(), ..template.clone() };
         let command = build_change_command(&caller, request, template).await?;
+        let submitted = command.change.clone();
         let request = Request { superseded_reports, ..Request::new(&key, command) };
         let Revision { lineage, version } = caller.submit_request(request).await?;
-        skipped_users.extend(list_omitted_users(&caller.get_state(), version, &operations));
+        skipped_users.extend(list_omitted_users(&caller.get_state(), version, &submitted));
         Ok(Json(acknowledge(Revision { lineage, version }, Some(skipped_users))))
     };
     match submission.await {
@@ -439,12 +440,18 @@ fn find_lagging_version(state: &NodeState, roster: &Roster, revision: Revision) 
     newest.find(|version| create_tracker(state, **version).is_some_and(is_lagging)).copied()
 }
 
-/// Returns the users of the `submitted` operations that the change `version` does not include.
-fn list_omitted_users(state: &NodeState, version: Version, submitted: &[Operation]) -> Vec<String> {
+/// Returns the users of the operations in the encoded change `submitted` that the change `version` does not include.
+fn list_omitted_users(state: &NodeState, version: Version, submitted: &[u8]) -> Vec<String> {
     let record = state.find_audit_record(version);
-    let change = block_in_place(|| record?.delta.decode_change().ok()).unwrap_or_default();
+    let committed = record.as_ref().map_or(&[][..], |record| record.delta.get_encoded_change());
+    if committed == submitted {
+        return Vec::new();
+    }
+    let decode_change = |encoded| Change::decode(encoded).unwrap_or_default();
+    let [change, submitted] = block_in_place(|| [committed, submitted].map(decode_change));
     let mut applied = change.operations.iter().peekable();
-    let omitted = submitted.iter().filter(|operation| applied.next_if_eq(operation).is_none());
+    let omitted =
+        submitted.operations.iter().filter(|operation| applied.next_if_eq(operation).is_none());
     omitted.filter_map(Operation::get_user_name).map(String::from).collect()
 }
 

@@ -147,7 +147,7 @@ impl EffectTracker {
         {
             if record.ended_at <= after.revision {
                 tracker.track_former_headset(
-                    record,
+                    &record,
                     !after.is_enrolled(record.owner.id, record.headset),
                 );
             }

@@ -16,6 +16,10 @@ use crate::store::Store;
 use crate::wire::{LogCommand, LogPosition};
 use crate::{Config, PreparedRequest, State};
 
+/// After an entry of this many bytes, the changes that have waited for it precede any checkpoint.
+const MIN_SLOW_ENTRY_SIZE: usize = 1 << 20;
+const COMPACTION_DELAY: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct Application {
     compaction_entry_count: u64,
@@ -26,6 +30,8 @@ pub(super) struct Application {
     is_applying: bool,
     is_compacting: bool,
     next_compaction_at: LocalTime,
+    /// A compaction that is due is delayed only once.
+    is_compaction_delayed: bool,
 }
 
 #[derive(Default)]
@@ -42,6 +48,13 @@ pub(super) struct AppliedBatch {
     /// The last entry's command, if it is for the node instead of the state.
     pub node_command: Option<LogCommand>,
     pub remaining: VecDeque<Entry>,
+}
+
+/// Returns whether hashing all routes costs less than finding those that `delta` has changed.
+fn is_pervasive(delta: &Delta, state: &State) -> bool {
+    const MIN_BYTES_PER_USER: usize = 12;
+    delta.get_encoded_change().len()
+        > MIN_STAGED_SIZE.max(MIN_BYTES_PER_USER * state.snapshot.users.len())
 }
 
 /// Stops early after a command for the node, or at `end_revision`.
@@ -93,8 +106,10 @@ fn apply_batch(
             let delta =
                 delta.filter(|delta| (delta.get_base_revision(), delta.get_revision()) == step);
             batch.hashed = match delta {
-                Some(_) => batch.hashed.hash_successor(state.snapshot.clone()),
-                None => HashedSnapshot::new(state.snapshot.clone()),
+                Some(ref delta) if !is_pervasive(delta, state) => {
+                    batch.hashed.hash_successor(state.snapshot.clone())
+                }
+                _ => HashedSnapshot::new(state.snapshot.clone()),
             };
             batch.hashes.push(RevisionHash::new(&batch.hashed));
             batch.deltas.push(delta);
@@ -143,6 +158,11 @@ impl Application {
                 let small_count = self.committed.iter().take_while(is_small).count();
                 let entries = VecDeque::from_iter(self.committed.drain(..small_count.max(1)));
                 let large = entries.front().filter(|_| small_count == 0);
+                if large.is_some_and(|entry| entry.context.len() >= MIN_SLOW_ENTRY_SIZE)
+                    && !std::mem::replace(&mut self.is_compaction_delayed, true)
+                {
+                    self.next_compaction_at = self.next_compaction_at.max(now + COMPACTION_DELAY);
+                }
                 let key =
                     large.and_then(|entry| LogCommand::read_request_key(entry.context.clone()));
                 let prepared = key.and_then(|key| large_requests.take_prepared(&key));
@@ -157,10 +177,9 @@ impl Application {
                 });
             }
         }
-        if !self.is_compacting
-            && now >= self.next_compaction_at
-            && store.needs_compaction(self.compaction_entry_count)
-        {
+        let is_due = !self.is_compacting && now >= self.next_compaction_at;
+        self.is_compaction_delayed &= !is_due;
+        if is_due && store.needs_compaction(self.compaction_entry_count) {
             self.is_compacting = true;
             let source = store.capture_checkpoint();
             jobs.start_job(|| JobOutput::Compacted(source.encode_for_disk()));

@@ -554,6 +554,7 @@ impl Control {
         let (recipients, is_ready) = (self.list_staging_recipients(), self.is_ready());
         self.large_requests.advance_staging(self.now, &recipients, &mut self.jobs);
         while let Some((request, origin)) = self.large_requests.poll_request(self.now, is_ready) {
+            tracing::debug!(key = request.key, "forwarding a staged request");
             let id = self.add_write_request(request);
             self.large_requests.record_forwarding(id, origin);
         }

@@ -38,7 +38,7 @@ pub const FORMAT_VERSION: u64 = 3;
 pub const DATABASE_FILE_NAME: &str = "state.redb";
 /// State machines keep their state in memory, so only the B-tree's upper pages are read again.
 const CACHE_SIZE: usize = 4 << 20;
-/// In bytes. A batch with a larger value starts with a compaction.
+/// In bytes. A batch that replaces a record by a larger value starts with a compaction.
 const LARGE_VALUE_SIZE: usize = 128 << 10;
 
 #[derive(Debug, thiserror::Error)]
@@ -192,7 +192,7 @@ impl Disk {
         let mut database = self.database.take().map_or_else(|| self.files.open_database(), Ok)?;
         // redb prefers its smallest free block, even in a hole of the sparse file. A compaction
         // releases the free blocks, so the value occupies only as many pages as it needs.
-        if self.is_compaction_enabled && has_large_value(batch) {
+        if self.is_compaction_enabled && replaces_large_value(&database, batch) {
             database.compact(CompactionMode::Balanced)?;
         }
         let transaction = database.begin_write()?;
@@ -220,9 +220,12 @@ fn ignore_full_disk<T>(result: Result<T, redb::Error>) -> Result<Option<T>, redb
     }
 }
 
-fn has_large_value(batch: &WriteBatch) -> bool {
+/// A large delta has a new key, and later changes wait for its write.
+fn replaces_large_value(database: &Database, batch: &WriteBatch) -> bool {
     batch.operations.iter().any(|operation| match operation {
-        WriteOperation::Put { value, .. } => value.len() > LARGE_VALUE_SIZE,
+        WriteOperation::Put { key, value } => {
+            value.len() > LARGE_VALUE_SIZE && tables::has_record(database, key).unwrap_or(false)
+        }
         WriteOperation::DeleteRange(_) => false,
     })
 }

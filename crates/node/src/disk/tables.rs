@@ -5,7 +5,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use quayvox_protocol::storage::{Entries, MANIFEST_KEY, RecordTable, get_checksum_prefix};
-use redb::{ReadTransaction, ReadableTable, Table, TableDefinition, TableError, WriteTransaction};
+use redb::{
+    Database, ReadTransaction, ReadableDatabase, ReadableTable, Table, TableDefinition, TableError,
+    WriteTransaction,
+};
 
 use super::FORMAT_VERSION;
 
@@ -67,6 +70,10 @@ impl RecordTable for Tables<'_> {
         self.chunks.retain_in((start, 0)..(end, 0), |_, _| false)?;
         Ok(combined_checksum)
     }
+}
+
+pub(super) fn has_record(database: &Database, key: &[u8]) -> Result<bool, redb::Error> {
+    Ok(database.begin_read()?.open_table(ENTRIES)?.get(key)?.is_some())
 }
 
 /// Returns 0 for a missing `key`, or if no batch was ever written.

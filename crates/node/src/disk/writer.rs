@@ -8,6 +8,7 @@ use quayvox_protocol::storage::{WriteBatch, WriteError};
 
 use super::Disk;
 use crate::Waker;
+use crate::logging::log_if_slow;
 
 pub(crate) struct DiskWriter {
     /// `None` stops the thread.
@@ -24,7 +25,7 @@ impl DiskWriter {
         let thread = std::thread::Builder::new().name("disk".into()).spawn(move || {
             let mut is_failing = false;
             while let Ok(Some(batch)) = batch_receiver.recv() {
-                let result = disk.write(&batch);
+                let result = log_if_slow("disk write", || disk.write(&batch));
                 match &result {
                     Err(error) if !is_failing => tracing::error!("{error}"),
                     Ok(()) if is_failing => tracing::info!("disk writes succeed again"),

@@ -12,7 +12,7 @@ pub(super) const LEVEL_BITS: u32 = 4;
 const ROOT_LEVEL: u8 = (u32::BITS / LEVEL_BITS - 1) as u8;
 /// A large change is hashed at its commit, while later changes wait. A thread takes about 5 ms for this many leaves.
 const MIN_LEAVES_PER_THREAD: usize = 500;
-const MAX_THREAD_COUNT: usize = 4;
+const MAX_THREAD_COUNT: usize = 6;
 
 /// Its shape depends on the keys that are present, not on their history.
 #[derive(Clone, Debug, Default)]

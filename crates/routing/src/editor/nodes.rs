@@ -80,7 +80,11 @@ impl Snapshot {
     /// Sets the automatic `active_relay_count` of each site from its users.
     pub fn update_active_relay_counts(&mut self) {
         let (topology, mut user_counts) = (self.topology.clone(), BTreeMap::<_, usize>::new());
+        let may_have_spares =
+            |site: &SiteId| topology.iter_site_relays(*site).count() > MIN_ACTIVE_RELAY_COUNT;
+        let needs_counts = topology.sites.keys().any(may_have_spares);
         self.iter_users(UserKind::Person)
+            .take_while(|_| needs_counts)
             .for_each(|user| *user_counts.entry(user.site).or_default() += 1);
         let count_users = |site| user_counts.get(&site).copied().unwrap_or(0);
         for site in topology.sites.values().filter(|site| !site.has_fixed_relay_count) {

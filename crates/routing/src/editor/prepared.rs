@@ -17,6 +17,8 @@ use crate::snapshot::collect_changed_keys;
 
 /// Stands for the change's version until its commit.
 const PENDING_VERSION: Version = Version(u64::MAX);
+/// Fewer users take less time than the start of a thread.
+const MIN_PARALLEL_USER_COUNT: usize = 2000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Owner {
@@ -295,14 +297,14 @@ impl PreparedChange {
     }
 
     /// Adds the prepared results to `partial`, which is `current` after the remainder, at the change's
-    /// version. `inspect` gets the prepared and the merged routes while they still share most parts.
+    /// version. Also returns the difference from `current`. `inspect` gets the prepared and the merged routes while they still share most parts.
     pub(crate) fn merge_results(
         self,
         remainder: &Remainder,
         [current, partial]: [&Snapshot; 2],
         inspect: impl FnOnce(&Snapshot, &Snapshot) -> bool,
-    ) -> Option<Snapshot> {
-        let Self { base, result, affected, mut edited_rights, .. } = self;
+    ) -> Option<(Snapshot, Affected)> {
+        let Self { base, result, mut affected, mut edited_rights, .. } = self;
         let changed_users = collect_changed_keys(&current.users, &partial.users, true);
         changed_users.iter().all(|id| remainder.has_user(*id)).then_some(())?;
         let mut merged = Snapshot {
@@ -334,11 +336,11 @@ impl PreparedChange {
                 None => merged.users.remove(&id),
             };
         }
-        for (id, users) in members {
+        for (&id, users) in &members {
             let is_prepared = affected.channels.binary_search(&id).is_ok();
             match partial.channels.get(&id) {
                 Some(source) if is_prepared => {
-                    merged.channels.insert(id, merge_channel(&result.channels[&id], source, &users))
+                    merged.channels.insert(id, merge_channel(&result.channels[&id], source, users))
                 }
                 Some(source) => merged.channels.insert(id, source.clone()),
                 None => merged.channels.remove(&id),
@@ -347,9 +349,23 @@ impl PreparedChange {
         inspect(&result, &merged).then_some(())?;
         // Unshared entities are edited in place.
         drop(result);
-        let users = affected.users.into_iter().filter(|id| !remainder.has_user(*id));
-        assign_version(&mut merged, users, &edited_rights);
-        Some(merged)
+        affected.users.retain(|id| !remainder.has_user(*id));
+        assign_version(&mut merged, &affected.users, &edited_rights);
+        for ids in [&mut affected.channels, &mut affected.slices] {
+            ids.retain(|id| !members.contains_key(id));
+        }
+        for id in members.into_keys() {
+            let [old, new] = [current, &merged].map(|side| side.channels.get(&id));
+            affected.channels.extend((old != new).then_some(id));
+            let [old, new] = [old, new].map(|channel| channel.map(|channel| &channel.slice));
+            affected.slices.extend((old != new).then_some(id));
+        }
+        affected.users.extend(changed_users);
+        // A stable sort merges the two ascending runs.
+        affected.users.sort();
+        affected.channels.sort();
+        affected.slices.sort();
+        Some((merged, affected))
     }
 }
 
@@ -371,26 +387,37 @@ fn merge_channel(prepared: &Channel, source: &Channel, users: &[UserId]) -> Arc<
 }
 
 /// Replaces [`PENDING_VERSION`] by the version of `snapshot`.
-fn assign_version(
-    snapshot: &mut Snapshot,
-    users: impl Iterator<Item = UserId>,
-    rights: &[(ChannelId, UserId)],
-) {
-    let version = snapshot.revision.version;
-    let assign = |field: &mut Version| *field = version.min(*field);
-    for id in users {
-        let user = Arc::make_mut(&mut snapshot.users[&id]);
-        let ended = user.ended_right_id.as_mut().map(|id| &mut id.created_at);
-        [&mut user.changed_at, &mut user.unmuted_since].into_iter().chain(ended).for_each(assign);
-    }
-    for rights in rights.chunk_by(|left, right| left.0 == right.0) {
-        let speakers = &mut snapshot.edit_slice(rights[0].0).speakers;
-        for (_, user) in rights {
-            if speakers.contains_key(user) {
-                let speaker = &mut speakers[user];
-                assign(&mut speaker.speak_since);
-                assign(&mut speaker.right_id.created_at);
+fn assign_version(snapshot: &mut Snapshot, ids: &[UserId], rights: &[(ChannelId, UserId)]) {
+    let Snapshot { revision: Revision { version, .. }, users, channels, .. } = snapshot;
+    let assign = |field: &mut Version| *field = (*version).min(*field);
+    let mut assign_to_users = || {
+        for id in ids {
+            let user = Arc::make_mut(&mut users[id]);
+            let ended = user.ended_right_id.as_mut().map(|id| &mut id.created_at);
+            [&mut user.changed_at, &mut user.unmuted_since]
+                .into_iter()
+                .chain(ended)
+                .for_each(assign);
+        }
+    };
+    let has_assigned_users = std::thread::scope(|scope| {
+        let builder = (ids.len() >= MIN_PARALLEL_USER_COUNT).then(std::thread::Builder::new);
+        let thread =
+            builder.and_then(|builder| builder.spawn_scoped(scope, &mut assign_to_users).ok());
+        for rights in rights.chunk_by(|left, right| left.0 == right.0) {
+            let slice = Arc::make_mut(&mut Arc::make_mut(&mut channels[&rights[0].0]).slice);
+            slice.changed_at = *version;
+            for (_, user) in rights {
+                if slice.speakers.contains_key(user) {
+                    let speaker = &mut slice.speakers[user];
+                    assign(&mut speaker.speak_since);
+                    assign(&mut speaker.right_id.created_at);
+                }
             }
         }
+        thread.is_some()
+    });
+    if !has_assigned_users {
+        assign_to_users();
     }
 }

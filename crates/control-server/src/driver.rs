@@ -22,6 +22,8 @@ use crate::soft_state::SoftStateThread;
 use crate::state::NodeState;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
+/// A job has freed the evicted routes by then.
+const EVICTION_RELEASE_DELAY: Duration = Duration::from_millis(600);
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 /// A large change is compressed while it is prepared, or while a checkpoint is encoded.
 const BACKGROUND_THREAD_COUNT: usize = 2;
@@ -158,7 +160,11 @@ impl Driver {
         self.state.replicated = self.control.get_state().clone();
         let evicted =
             self.state.snapshot_cache.record_large_change(Instant::now(), &self.state.replicated);
-        self.evicted_snapshots.extend(evicted);
+        if !evicted.is_empty() {
+            self.evicted_snapshots.extend(evicted);
+            self.next_memory_release_at =
+                self.next_memory_release_at.min(Instant::now() + EVICTION_RELEASE_DELAY);
+        }
         self.state.revocation_preview = self.control.get_revocation_preview().cloned();
         self.state.soft.routes = self.state.replicated.snapshot.clone();
         self.update_clock();

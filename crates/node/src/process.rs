@@ -41,6 +41,16 @@ pub fn release_free_memory() {
     }
 }
 
+/// Gives each large allocation its own mapping, which `free` returns to the kernel. By default glibc
+/// raises that threshold to 32 MiB, and each thread's arena then keeps its largest buffers.
+pub fn map_large_allocations() {
+    // SAFETY: `mallopt` takes no pointer.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
+    }
+}
+
 /// Returns the CPUs on which the calling thread may run.
 pub fn get_affinity() -> io::Result<Vec<usize>> {
     let set = sched_getaffinity(CURRENT_THREAD)?;

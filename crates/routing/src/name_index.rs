@@ -3,7 +3,8 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use imbl::{HashMap, OrdMap, OrdSet};
+use imbl::shared_ptr::DefaultSharedPtr;
+use imbl::{GenericHashMap, OrdMap, OrdSet};
 use rustc_hash::FxBuildHasher;
 
 use crate::normalize_spacing;
@@ -38,8 +39,8 @@ impl<Id: Copy> Bucket<Id> {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct NameIndex<Id> {
-    /// By the hash of the stem. Nothing may depend on the order of this map.
-    buckets: HashMap<u64, Bucket<Id>>,
+    /// By the hash of the stem.
+    buckets: GenericHashMap<u64, Bucket<Id>, FxBuildHasher, DefaultSharedPtr>,
     /// The names whose spacing is not normalized, which formats 1 and 2 allow.
     irregular_names: OrdSet<Arc<str>>,
 }

@@ -86,6 +86,16 @@ impl View {
         self.channels.iter().chain(&self.patched).chain(&self.call)
     }
 
+    /// Returns whether a channel that is not summarized differs from `base` in over `count` speakers.
+    pub fn has_speaker_changes_over(&self, base: &Self, count: usize) -> bool {
+        self.iter_slices().filter(|slice| !slice.needs_summary()).any(|slice| {
+            let old = base.get_channel(slice.id).filter(|old| old.changed_at != slice.changed_at);
+            old.is_some_and(|old| {
+                !old.needs_summary() && old.speakers.diff(&slice.speakers).nth(count).is_some()
+            })
+        })
+    }
+
     pub fn get_channel(&self, id: ChannelId) -> Option<&Arc<ChannelSlice>> {
         self.iter_slices().find(|channel| channel.id == id)
     }

@@ -29,8 +29,10 @@ pub use payload::{Payload, PayloadId};
 
 /// With its headers, a chunk fills one QUIC packet.
 const CHUNK_SIZE: usize = 1100;
-/// A node fetches no further payload while it has this many in use.
-const MAX_PAYLOAD_COUNT: usize = 8;
+/// A node fetches no further payload while it has this many, or this many bytes of them.
+const MAX_PAYLOAD_COUNT: usize = 256;
+const MAX_TOTAL_SIZE: usize = 128 << 20;
+const MAX_NESTING_DEPTH: usize = 16;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// Nobody waits longer for a node that reports no progress.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -65,6 +67,8 @@ struct Target {
 #[derive(Default)]
 struct Entry {
     payload: Option<Payload>,
+    /// Orders the payloads by their arrival.
+    sequence: u64,
     parent: Option<ConnectionId>,
     /// The bytes so far and the time of the last ones, until all have arrived.
     transfer: Option<(Vec<u8>, LocalTime)>,
@@ -76,6 +80,11 @@ struct Entry {
 }
 
 impl Entry {
+    fn get_size(&self) -> usize {
+        let offered_size = self.sources.values().map(|source| source.compressed_size).max();
+        self.payload.as_ref().map(|payload| payload.get_bytes().len()).or(offered_size).unwrap_or(0)
+    }
+
     fn have_targets_reached(&self, now: LocalTime, progress: Progress) -> bool {
         let mut targets = self.targets.values();
         targets
@@ -99,10 +108,11 @@ impl Entry {
 #[derive(Default)]
 pub struct Staging {
     entries: BTreeMap<PayloadId, Entry>,
+    inserted_count: u64,
     ticked_at: LocalTime,
     next_progress_at: LocalTime,
-    /// The latest abbreviated message and its result, which the next connection often needs too.
-    last_abbreviation: Option<(Bytes, PayloadId, Bytes)>,
+    /// The latest abbreviated message, its payloads and its result, which the next connection often needs too.
+    last_abbreviation: Option<(Bytes, Vec<PayloadId>, Bytes)>,
     commands: VecDeque<TransportCommand>,
     events: VecDeque<StagingEvent>,
 }
@@ -116,7 +126,8 @@ impl Staging {
         if entry.parent.is_none() || entry.retire_at.is_none() {
             entry.retire_at = Some(now + MAX_LIFETIME);
         }
-        entry.transfer = None;
+        self.inserted_count += 1;
+        (entry.transfer, entry.sequence) = (None, self.inserted_count);
         entry.payload.get_or_insert(payload);
         self.report_progress(now);
         is_new
@@ -246,13 +257,8 @@ impl Staging {
             event => return Some(event),
         };
         match Body::decode(&message)? {
-            (_, id, Body::Abbreviation(abbreviation)) => {
-                let entry =
-                    self.entries.get(&id).filter(|entry| entry.sources.contains_key(&connection));
-                let payload = entry.and_then(|entry| entry.payload.as_ref());
-                if let Some(message) =
-                    payload.and_then(|payload| payload.expand_message(&abbreviation))
-                {
+            (_, _, Body::Abbreviation(_)) => {
+                if let Some(message) = self.expand_message(connection, message) {
                     return Some(TransportEvent::Message { connection, message });
                 }
                 // The message is lost, which only a new connection repairs.
@@ -278,10 +284,11 @@ impl Staging {
         connection: ConnectionId,
         source: Source,
     ) {
-        let used_count = self.entries.values().filter(|entry| entry.retire_at.is_some()).count();
+        let total_size: usize = self.entries.values().map(Entry::get_size).sum();
+        let has_room = self.entries.len() < MAX_PAYLOAD_COUNT && total_size < MAX_TOTAL_SIZE;
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.sources.insert(connection, source);
-        } else if used_count < MAX_PAYLOAD_COUNT && source.compressed_size <= MAX_PAYLOAD_SIZE {
+        } else if has_room && source.compressed_size <= MAX_PAYLOAD_SIZE {
             let entry = self.entries.entry(id).or_default();
             entry.sources.insert(connection, source);
             self.commands.push_back(start_transfer(now, id, entry, connection));
@@ -348,7 +355,7 @@ impl Staging {
             TransportCommand::SendBulk { connection, message }
                 if message.len() > MAX_UNPACED_SIZE =>
             {
-                let message = self.abbreviate_message(connection, &message).unwrap_or(message);
+                let message = self.abbreviate_message(connection, message);
                 TransportCommand::SendBulk { connection, message }
             }
             TransportCommand::Close { connection } => {
@@ -359,30 +366,53 @@ impl Staging {
         }
     }
 
-    fn abbreviate_message(&mut self, connection: ConnectionId, message: &Bytes) -> Option<Bytes> {
+    /// Abbreviations nest if a message has several payloads.
+    fn abbreviate_message(&mut self, connection: ConnectionId, message: Bytes) -> Bytes {
         let held = self.entries.iter().filter_map(|(id, entry)| {
-            let target = entry.targets.get(&connection)?;
-            (target.progress >= Progress::Holding).then_some((
-                *id,
-                entry.payload.as_ref()?,
-                target.version,
-            ))
+            let target = entry
+                .targets
+                .get(&connection)
+                .filter(|target| target.progress >= Progress::Holding)?;
+            Some((entry.sequence, *id, entry.payload.as_ref()?, target.version))
         });
-        if let Some((original, id, abbreviated)) = &self.last_abbreviation
+        let mut held = Vec::from_iter(held);
+        if let Some((original, ids, abbreviated)) = &self.last_abbreviation
             && std::ptr::eq(&original[..], &message[..])
-            && held.clone().any(|(other, ..)| other == *id)
+            && ids.iter().all(|id| held.iter().any(|(_, other, ..)| other == id))
         {
-            return Some(abbreviated.clone());
+            return abbreviated.clone();
         }
-        let candidates = held.filter_map(|(id, payload, version)| {
-            Some((
-                id,
-                Body::Abbreviation(payload.abbreviate_message(message)?).into_bytes(version, id),
-            ))
-        });
-        let (id, abbreviated) = candidates.min_by_key(|(_, abbreviated)| abbreviated.len())?;
-        self.last_abbreviation = Some((message.clone(), id, abbreviated.clone()));
-        Some(abbreviated)
+        // The newest payloads are the likeliest.
+        held.sort_by_key(|(sequence, ..)| std::cmp::Reverse(*sequence));
+        let (mut abbreviated, mut ids) = (message.clone(), Vec::new());
+        for (_, id, payload, version) in held.into_iter().take(MAX_NESTING_DEPTH) {
+            if abbreviated.len() > MAX_UNPACED_SIZE
+                && let Some(abbreviation) = payload.abbreviate_message(&abbreviated)
+            {
+                abbreviated = Body::Abbreviation(abbreviation).into_bytes(version, id);
+                ids.push(id);
+            }
+        }
+        if !ids.is_empty() {
+            self.last_abbreviation = Some((message, ids, abbreviated.clone()));
+        }
+        abbreviated
+    }
+
+    /// Returns `None` unless `connection` has offered each payload that `message` refers to.
+    fn expand_message(&self, connection: ConnectionId, mut message: Bytes) -> Option<Bytes> {
+        for _ in 0..MAX_NESTING_DEPTH {
+            let (_, id, Body::Abbreviation(abbreviation)) = Body::decode(&message)? else {
+                return None;
+            };
+            let entry =
+                self.entries.get(&id).filter(|entry| entry.sources.contains_key(&connection))?;
+            message = entry.payload.as_ref()?.expand_message(&abbreviation)?;
+            if !Body::is_staging_message(&message) {
+                return Some(message);
+            }
+        }
+        None
     }
 
     pub fn is_idle(&self) -> bool {

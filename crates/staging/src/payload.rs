@@ -20,8 +20,11 @@ const MAX_EXPANDED_SIZE: usize = 256 << 20;
 const COMPRESSION_LEVEL: u32 = 2;
 /// A match is found if it includes one aligned block of the payload.
 const BLOCK_SIZE: usize = 64;
-/// The search ends after this many bytes with no match, so that an unrelated message costs little.
-const MAX_LITERAL_SIZE: usize = 128 << 10;
+/// So that an unrelated message costs little, the search covers only the first `SEARCH_WINDOW` bytes
+/// of each `SEARCH_STRIDE`, and ends after `MAX_LITERAL_SIZE`. A match extends backwards.
+const SEARCH_WINDOW: usize = 3 * BLOCK_SIZE;
+const SEARCH_STRIDE: usize = 2 << 10;
+const MAX_LITERAL_SIZE: usize = 1 << 20;
 
 /// The start of the payload's SHA-256.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +86,9 @@ impl Payload {
             let Some(offset) = offset.filter(|offset| self.plain[*offset..].starts_with(block))
             else {
                 position += 1;
+                if (position - literal_start) % SEARCH_STRIDE == SEARCH_WINDOW {
+                    position += SEARCH_STRIDE - SEARCH_WINDOW;
+                }
                 continue;
             };
             let preceding = message[literal_start..position].iter().rev();

@@ -9,7 +9,7 @@ use prost::Message;
 use quayvox_protocol::distribution::DISTRIBUTION_VERSION;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{Change, Operation};
+use quayvox_routing::Change;
 use quayvox_staging::{Payload, PayloadId, Staging, StagingEvent};
 
 use super::jobs::{JobOutput, Jobs};
@@ -69,11 +69,9 @@ pub(super) struct LargeRequests {
 
 /// One slow site must not delay a mute at the others.
 fn is_urgent(request: &Request) -> bool {
-    let change =
-        request.get_change_command().and_then(|command| Change::decode(&command.change).ok());
-    let mut operations = change.iter().flat_map(|change| &change.operations);
-    operations
-        .any(|operation| matches!(operation, Operation::Mute(_) | Operation::RevokeHeadset(_)))
+    request
+        .get_change_command()
+        .is_some_and(|command| Change::has_urgent_operation(&command.change))
 }
 
 impl LargeRequests {

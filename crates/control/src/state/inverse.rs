@@ -3,11 +3,13 @@
 use bytes::Bytes;
 use quayvox_routing::operation::*;
 use quayvox_routing::{
-    Applied, Channel, ChannelId, Remainder, SiteId, Snapshot, User, UserId, UserKind,
+    Applied, Channel, ChannelId, Remainder, SiteId, Snapshot, User, UserId, UserKind, map_chunks,
 };
 
 use super::changes::has_topology_edit;
 use crate::{Request, Rule};
+
+const MIN_USERS_PER_THREAD: usize = 4000;
 
 /// The encoded operations of one [`Phase`]: those for channels, and then each user's in id order.
 #[derive(Default)]
@@ -18,6 +20,12 @@ struct EncodedPhase {
 }
 
 impl EncodedPhase {
+    fn append_phase(&mut self, other: Self) {
+        let start = self.bytes.len();
+        self.bytes.extend(other.bytes);
+        self.ends.extend(other.ends.into_iter().map(|(owner, end)| (owner, start + end)));
+    }
+
     fn iter_operations(&self) -> impl Iterator<Item = (Option<UserId>, &[u8])> {
         let starts = [0].into_iter().chain(self.ends.iter().map(|(_, end)| *end));
         starts.zip(&self.ends).map(|(start, (owner, end))| (*owner, &self.bytes[start..*end]))
@@ -34,14 +42,27 @@ impl InverseParts {
             return None;
         }
         let after = &applied.snapshot;
-        let mut builder = InverseBuilder { before, after, user: None, phases: Default::default() };
+        let create_builder =
+            || InverseBuilder { before, after, user: None, phases: Default::default() };
+        let mut builder = create_builder();
         for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
             builder.revert_channel(*id);
             builder.revert_patch(*id, request);
         }
-        for id in &applied.affected.users {
-            builder.user = Some(*id);
-            builder.revert_user(*id)?;
+        let parts = map_chunks(&applied.affected.users, MIN_USERS_PER_THREAD, |ids| {
+            let mut builder = create_builder();
+            for id in ids {
+                builder.user = Some(*id);
+                builder.revert_user(*id)?;
+            }
+            Some(builder.phases)
+        });
+        for phases in parts {
+            builder
+                .phases
+                .iter_mut()
+                .zip(phases?)
+                .for_each(|(phase, part)| phase.append_phase(part));
         }
         Some(Self(builder.phases))
     }

@@ -241,6 +241,7 @@ impl Coordinator {
         self.replica.store.retry_failed_write(now);
         self.replica.start_compaction(now, &mut self.jobs);
         self.staging.handle_tick(now);
+        self.updates.free_replaced_routes(now, &mut self.jobs);
         for connection in self.pending.take_overdue(now) {
             self.close_connection(now, connection);
         }

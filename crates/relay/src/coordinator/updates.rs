@@ -2,10 +2,12 @@
 //! that are staged ahead of their update. See `journal/large-changes.md`.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use quayvox_protocol::distribution::{Update, VerifiedUpdate, VerifyUpdateError};
+use quayvox_protocol::signing::SignedSnapshot;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::TRUNK_VERSION;
@@ -19,6 +21,8 @@ use super::tunnels::is_tunnel;
 
 /// In bytes. A smaller update takes about a millisecond.
 const MIN_JOB_SIZE: usize = 4 << 10;
+/// By then, the forwarders have let go of the replaced routes.
+const FREEING_DELAY: Duration = Duration::from_millis(750);
 
 #[derive(Clone, Copy)]
 pub(super) enum UpdateSource {
@@ -39,9 +43,19 @@ pub(super) struct Updates {
     is_checking: bool,
     staged_changes: BTreeMap<PayloadId, Bytes>,
     prepared: Vec<PreparedChange>,
+    /// The base of each recent large update, with its time, so that a job frees it last.
+    replaced_routes: VecDeque<(LocalTime, SignedSnapshot)>,
 }
 
 impl Updates {
+    pub fn free_replaced_routes(&mut self, now: LocalTime, jobs: &mut Jobs) {
+        while let Some(routes) =
+            self.replaced_routes.pop_front_if(|(time, _)| now - *time >= FREEING_DELAY)
+        {
+            jobs.drop_in_background(routes);
+        }
+    }
+
     /// Adds `prepared`, and drops each preparation whose change is no longer staged.
     pub fn restore_preparations(
         &mut self,
@@ -76,12 +90,14 @@ impl Coordinator {
             let is_large = update.encoded_len() >= MIN_JOB_SIZE;
             let (base, keyring) =
                 (self.replica.get_verified_head().cloned(), self.config.keyring.clone());
+            let replaced = base.as_ref().filter(|_| is_large).cloned();
             let check_update = move |prepared: &mut Vec<PreparedChange>| {
                 let result = update.apply_prepared(base.as_deref(), &*keyring, prepared);
                 CheckedUpdate { source, update, result }
             };
             if is_large {
                 self.updates.is_checking = true;
+                self.updates.replaced_routes.extend(replaced.map(|routes| (now, routes)));
                 let mut prepared = std::mem::take(&mut self.updates.prepared);
                 self.jobs.start_urgent_job(move || {
                     JobOutput::Checked(check_update(&mut prepared).into(), prepared)

@@ -237,7 +237,9 @@ impl Coordinator {
         let may_use_record = views.accepts_records
             && pace != Pace::Immediate
             && base.is_some_and(|base| base.get_rights_revision() == view.get_rights_revision())
-            && session.sent_alert_channels.slices.is_empty();
+            && session.sent_alert_channels.slices.is_empty()
+            // Each changed speaker takes at least a byte.
+            && base.is_some_and(|base| !view.has_speaker_changes_over(base, Record::MAX_BODY_SIZE));
         let update = (is_due || may_use_record).then(|| {
             let mut update = if views.accepts_records {
                 view.diff_summarized(base, &mut self.summaries)

@@ -6,13 +6,13 @@ use imbl::OrdMap;
 
 use super::ContentHash;
 use super::leaf::EncodedLeaf;
+use crate::map_chunks;
 
 /// A leaf covers 16 consecutive keys, and an inner node has up to 16 children.
 pub(super) const LEVEL_BITS: u32 = 4;
 const ROOT_LEVEL: u8 = (u32::BITS / LEVEL_BITS - 1) as u8;
 /// A large change is hashed at its commit, while later changes wait. A thread takes about 5 ms for this many leaves.
 const MIN_LEAVES_PER_THREAD: usize = 500;
-const MAX_THREAD_COUNT: usize = 6;
 
 /// Its shape depends on the keys that are present, not on their history.
 #[derive(Clone, Debug, Default)]
@@ -39,7 +39,8 @@ impl MerkleTree {
         keys.dedup();
         let groups =
             Vec::from_iter(keys.chunk_by(|left, right| left >> LEVEL_BITS == right >> LEVEL_BITS));
-        let leaves = map_in_parallel(&groups, |keys, buffer| {
+        let hash_leaf = |keys: &[u32], buffer: &mut Vec<u8>| {
+            buffer.clear();
             let (index, empty) = (keys[0] >> LEVEL_BITS, EncodedLeaf::default());
             let previous = self.leaves.get(&index).map_or(&empty, |leaf| &**leaf);
             let leaf = previous.encode_successor(buffer, |offset, buffer| {
@@ -47,9 +48,13 @@ impl MerkleTree {
                 keys.contains(&key).then(|| encode_entry(key, buffer)).is_some()
             });
             (index, Arc::new(leaf), hash_node(buffer))
+        };
+        let leaves = map_chunks(&groups, MIN_LEAVES_PER_THREAD, |groups| {
+            let mut buffer = Vec::new();
+            Vec::from_iter(groups.iter().map(|keys| hash_leaf(keys, &mut buffer)))
         });
         let mut indexes = Vec::new();
-        for (index, leaf, hash) in leaves {
+        for (index, leaf, hash) in leaves.into_iter().flatten() {
             match hash {
                 Some(_) => self.leaves.insert(index, leaf),
                 None => self.leaves.remove(&index),
@@ -85,34 +90,4 @@ impl MerkleTree {
 
 fn hash_node(encoded: &[u8]) -> Option<ContentHash> {
     (!encoded.is_empty()).then(|| ContentHash::from_data(encoded))
-}
-
-/// Returns the results in the order of `items`. `map_item` also gets an empty buffer.
-fn map_in_parallel<T: Sync, R: Send>(
-    items: &[T],
-    map_item: impl Fn(&T, &mut Vec<u8>) -> R + Sync,
-) -> Vec<R> {
-    let map_chunk = |chunk: &[T]| {
-        let mut buffer = Vec::new();
-        Vec::from_iter(chunk.iter().map(|item| {
-            buffer.clear();
-            map_item(item, &mut buffer)
-        }))
-    };
-    let thread_count = (items.len() / MIN_LEAVES_PER_THREAD).min(MAX_THREAD_COUNT);
-    if thread_count < 2 {
-        return map_chunk(items);
-    }
-    std::thread::scope(|scope| {
-        let threads =
-            Vec::from_iter(items.chunks(items.len().div_ceil(thread_count)).map(|chunk| {
-                std::thread::Builder::new()
-                    .spawn_scoped(scope, move || map_chunk(chunk))
-                    .map_err(|_| chunk)
-            }));
-        let results = threads.into_iter().flat_map(|thread| {
-            thread.map_or_else(map_chunk, |thread| thread.join().expect("hashing does not panic"))
-        });
-        results.collect()
-    })
 }

@@ -121,12 +121,21 @@ impl Snapshot {
         if from == to {
             return Err(OperationError::SameChannel(operation.to.clone()));
         }
+        self.move_member(user, [from, to], edits)
+    }
+
+    pub(super) fn move_member(
+        &mut self,
+        user: UserId,
+        [from, to]: [ChannelId; 2],
+        edits: &mut RightEdits,
+    ) -> EditResult {
         let could_speak = self.remove_member(user, from, edits);
         self.insert_member(user, to, |can_speak| can_speak || could_speak, edits)
     }
 
     /// `may_speak` gets whether the user has the speak right already.
-    fn insert_member(
+    pub(super) fn insert_member(
         &mut self,
         user: UserId,
         channel: ChannelId,

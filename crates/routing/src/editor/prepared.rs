@@ -7,13 +7,17 @@
 //! outcome equals that of [`Snapshot::apply_delta`], so no node needs to know whether another has
 //! prepared a change.
 
+mod resolution;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 
 use super::*;
 use crate::records::{decode_operation, split_operations};
 use crate::snapshot::collect_changed_keys;
+use resolution::{Resolution, resolve_records};
 
 /// Stands for the change's version until its commit.
 const PENDING_VERSION: Version = Version(u64::MAX);
@@ -38,7 +42,7 @@ pub struct PreparedChange {
     /// One for each operation in `encoded`.
     owners: Vec<Owner>,
     deferred_users: BTreeSet<UserId>,
-    named_channels: BTreeSet<ChannelId>,
+    named_channels: FxHashSet<ChannelId>,
     /// The speak rights that the prepared operations create or end, in ascending order.
     edited_rights: Vec<(ChannelId, UserId)>,
     /// The owners of the prepared operations that set a site.
@@ -60,20 +64,17 @@ impl Remainder {
     }
 }
 
-fn is_preparable(operation: &Operation) -> bool {
-    use Operation::*;
-    match operation {
-        UpdateUser(update) => update.name.is_none() && update.number.is_none(),
-        _ => matches!(operation, Join(_) | Leave(_) | Move(_) | AddUser(_) | AddChannel(_)),
-    }
-}
-
 impl PreparedChange {
     /// `encoded` is from [`Change::encode`]. The operations of users who have changed after
     /// `max_version` are left to the remainder. Returns `None` if the change has an operation that
     /// may affect several users.
     pub fn new(base: &Snapshot, encoded: Bytes, max_version: Version) -> Option<Self> {
-        let mut deferred_users = BTreeSet::new();
+        let records = split_operations(&encoded).collect::<Option<Vec<_>>>()?;
+        (records.len() <= MAX_OPERATION_COUNT).then_some(())?;
+        let resolutions = resolve_records(base, &records, max_version)?;
+        let users = resolutions.iter().filter_map(|resolution| resolution.user);
+        let mut deferred_users =
+            users.filter_map(|(id, is_deferred)| is_deferred.then_some(id)).collect();
         loop {
             let mut prepared = Self {
                 base: base.clone(),
@@ -82,12 +83,12 @@ impl PreparedChange {
                 encoded: encoded.clone(),
                 owners: Vec::new(),
                 deferred_users,
-                named_channels: BTreeSet::new(),
+                named_channels: FxHashSet::default(),
                 edited_rights: Vec::new(),
                 relocated_users: Vec::new(),
             };
             // A failed operation may have left edits. Its user is deferred in the second attempt.
-            if prepared.apply_operations(max_version)? {
+            if prepared.apply_operations(&records, &resolutions)? {
                 prepared.affected = prepared.result.diff(base);
                 return Some(prepared);
             }
@@ -96,61 +97,59 @@ impl PreparedChange {
     }
 
     /// Returns whether each operation that it tried has applied.
-    fn apply_operations(&mut self, max_version: Version) -> Option<bool> {
-        let Self { base, result, owners, deferred_users, .. } = self;
-        result.revision.version = PENDING_VERSION;
+    fn apply_operations(&mut self, records: &[&[u8]], resolutions: &[Resolution]) -> Option<bool> {
+        self.result.revision.version = PENDING_VERSION;
         let (mut edits, mut has_failed) = (RightEdits::default(), false);
-        let mut channel_names = rustc_hash::FxHashSet::default();
-        for record in split_operations(&self.encoded) {
-            let operation = decode_operation(record?).filter(is_preparable)?;
-            let owner = match &operation {
-                Operation::AddChannel(_) => Owner::Everyone,
-                Operation::AddUser(add) => {
-                    // The new user would rename a namesake.
-                    let namesakes = result.collect_namesakes(&add.name);
-                    namesakes
-                        .iter()
-                        .all(|user| user.id.0 > base.created.user_count)
-                        .then_some(())?;
-                    Owner::User(UserId(result.created.user_count + 1))
+        for (record, resolution) in records.iter().zip(resolutions) {
+            let user = resolution.user.map(|(id, _)| id);
+            let (owner, has_applied) = match (user, resolution.operation) {
+                (Some(id), _) if self.deferred_users.contains(&id) => (Owner::User(id), true),
+                (Some(id), Some(operation)) => {
+                    self.named_channels.extend(operation.get_channels());
+                    (Owner::User(id), operation.apply_to(&mut self.result, id, &mut edits))
                 }
-                _ => result.find_user(operation.get_user_name()?).map_or(Owner::Unknown, |user| {
-                    let is_recent =
-                        max_version < user.changed_at && user.changed_at < PENDING_VERSION;
-                    if is_recent || user.call.is_some() || user.kind != UserKind::Person {
-                        deferred_users.insert(user.id);
-                    }
-                    Owner::User(user.id)
-                }),
+                _ => self.apply_named_operation(&decode_operation(record)?, &mut edits)?,
             };
-            owners.push(owner);
-            match owner {
-                Owner::Unknown => continue,
-                Owner::User(id) if deferred_users.contains(&id) => continue,
-                _ if result.apply_operation(&operation, &mut edits).is_ok() => {}
-                Owner::User(id) if id.0 <= base.created.user_count => {
-                    has_failed |= deferred_users.insert(id)
-                }
-                _ => return None,
+            self.owners.push(owner);
+            if !has_applied {
+                // Only a user of the base can be deferred.
+                has_failed |= self.deferred_users.insert(user?);
             }
-            if let (Owner::User(id), true) = (owner, operation.affects_site_sizes()) {
-                self.relocated_users.push(id);
-            }
-            operation.visit_names(|kind, _, name| {
-                if kind == EntityKind::Channel && !channel_names.contains(name) {
-                    channel_names.insert(name.clone());
-                }
-            });
         }
-        self.named_channels =
-            channel_names.iter().filter_map(|name| Some(base.find_channel(name)?.id)).collect();
         self.edited_rights = edits.collect_rights();
-        edits.assign_ids(result);
-        (owners.len() <= MAX_OPERATION_COUNT).then_some(!has_failed)
+        edits.assign_ids(&mut self.result);
+        Some(!has_failed)
     }
 
-    pub fn get_base(&self) -> &Snapshot {
-        &self.base
+    /// Returns the operation's owner, and false if it has failed.
+    fn apply_named_operation(
+        &mut self,
+        operation: &Operation,
+        edits: &mut RightEdits,
+    ) -> Option<(Owner, bool)> {
+        let Self { base, result, .. } = self;
+        let owner = match operation {
+            Operation::AddChannel(_) => Owner::Everyone,
+            Operation::AddUser(add) => {
+                // The new user would rename a namesake.
+                let namesakes = result.collect_namesakes(&add.name);
+                namesakes.iter().all(|user| user.id.0 > base.created.user_count).then_some(())?;
+                Owner::User(UserId(result.created.user_count + 1))
+            }
+            _ => match result.find_user(operation.get_user_name()?) {
+                Some(user) => Owner::User(user.id),
+                None => return Some((Owner::Unknown, true)),
+            },
+        };
+        if let (Owner::User(id), true) = (owner, operation.affects_site_sizes()) {
+            self.relocated_users.push(id);
+        }
+        operation.visit_names(|kind, _, name| {
+            if kind == EntityKind::Channel {
+                self.named_channels.extend(base.channel_ids.get(&fold_name(name)));
+            }
+        });
+        Some((owner, result.apply_operation(operation, edits).is_ok()))
     }
 
     pub fn get_encoded_change(&self) -> &Bytes {

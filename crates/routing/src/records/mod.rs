@@ -202,6 +202,17 @@ impl Change {
         encoded
     }
 
+    /// Returns whether the encoded change mutes a user or revokes a headset, without decoding it.
+    pub fn has_urgent_operation(bytes: &[u8]) -> bool {
+        const MUTE_TAG: u32 = 15;
+        const REVOKE_HEADSET_TAG: u32 = 18;
+        split_operations(bytes).flatten().any(|mut record| {
+            let key = read_operation_size(&mut record)
+                .and_then(|_| encoding::decode_key(&mut record).ok());
+            matches!(key, Some((MUTE_TAG | REVOKE_HEADSET_TAG, _)))
+        })
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let records = ChangeRecord::decode(bytes)?.operations.into_iter();
         records.map(|record| record.operation.ok_or(DecodeError::UnknownOperation)).collect()

@@ -38,6 +38,39 @@ fn apply_valid(snapshot: &Snapshot, mut operations: Vec<Operation>) -> (Snapshot
 }
 
 #[test]
+fn only_mutes_and_revocations_are_urgent() {
+    let revocation = RevokeHeadset { user: "a".into(), headset: 1 }.into();
+    let operations = [Operation::mute_user("a"), revocation, Operation::unmute_user("a")];
+    let results = operations.map(|operation| {
+        Change::has_urgent_operation(
+            &Change::from_iter([Operation::add_user("a"), operation]).encode(),
+        )
+    });
+    assert_eq!(results, [true, true, false]);
+}
+
+#[test]
+fn a_change_that_several_threads_prepare_and_hash_equals_an_unprepared_one() {
+    let names = Vec::from_iter((0..20_000).map(|index| format!("user {index}")));
+    let setup = names
+        .iter()
+        .flat_map(|name| [Operation::add_user(name), Operation::join_channel(name, "0", false)]);
+    let base = create_snapshot().apply_change(&setup.collect()).unwrap().snapshot;
+    let roster = Change::from_iter(names.iter().map(|name| Operation::move_user(name, "0", "1")));
+    let prepared = PreparedChange::new(&base, roster.encode().into(), base.revision.version);
+    let (mut prepared, mute) = (vec![prepared.unwrap()], Operation::mute_user("user 7"));
+    let current = base.apply_change(&mute.into()).unwrap().snapshot;
+    let expected = current.apply_change(&roster).unwrap();
+    let batch = current.apply_prepared_deltas(&[expected.delta], &mut prepared).unwrap();
+    assert!(prepared.is_empty() && batch.snapshot == expected.snapshot);
+    let hashed = HashedSnapshot::new(current).hash_affected(batch.snapshot, &batch.affected);
+    assert_eq!(
+        hashed.compute_content_hash(),
+        HashedSnapshot::new(expected.snapshot).compute_content_hash()
+    );
+}
+
+#[test]
 fn a_prepared_change_equals_an_unprepared_one() {
     let mut runner = TestRunner::deterministic();
     let strategy = (

@@ -2,6 +2,7 @@
 //! the headsets of one access point collide if they all do so at once. See `journal/view-delivery.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
@@ -19,6 +20,9 @@ const PRIMARY_PERIOD: Duration = Duration::from_millis(100);
 /// stored rights to both relays, which a full access point carries only in the longer period.
 const MAX_SMALL_BATCH_SIZE: usize = 24;
 const LARGE_BATCH_PERIOD: Duration = Duration::from_millis(300);
+/// A busy control node sends an update every 50 ms.
+const MAX_STREAM_GAP: Duration = Duration::from_millis(200);
+const MIN_STREAM_DURATION: Duration = Duration::from_millis(125);
 /// What a standby sends is rarely news to the headset.
 const STANDBY_PERIOD: Duration = Duration::from_millis(500);
 
@@ -28,6 +32,8 @@ pub(super) struct Pacer {
     slots: BTreeMap<ConnectionId, LocalTime>,
     queue: BTreeSet<(LocalTime, ConnectionId)>,
     large_batch_ends_at: LocalTime,
+    /// The first and the last of the latest bundles that followed each other closely.
+    stream: Range<LocalTime>,
 }
 
 impl Pacer {
@@ -36,6 +42,13 @@ impl Pacer {
         if session_count > MAX_SMALL_BATCH_SIZE {
             self.large_batch_ends_at = now + LARGE_BATCH_PERIOD;
         }
+    }
+
+    /// Records an update that bundles many small changes. Returns whether such updates have kept coming.
+    pub fn record_bundle(&mut self, now: LocalTime) -> bool {
+        let start = if now - self.stream.end > MAX_STREAM_GAP { now } else { self.stream.start };
+        self.stream = start..now;
+        now - start >= MIN_STREAM_DURATION
     }
 
     pub fn has_large_batch(&self, now: LocalTime) -> bool {

@@ -334,10 +334,11 @@ impl Coordinator {
 
     /// Applies the revisions that are on disk, or whose write is overdue.
     pub(super) fn publish_revisions(&mut self, now: LocalTime) {
-        let mut changes = Vec::new();
+        let (mut changes, mut change_counts) = (Vec::new(), Vec::new());
         while let Some(released) = self.replica.poll_applicable(now) {
             let AppliedBatch { snapshot, affected, intermediate_revisions } = released.batch;
             changes.push(affected);
+            change_counts.push(intermediate_revisions.len() + 1);
             self.summaries = Default::default();
             self.outbox.events.push_back(RelayEvent::RevisionApplied {
                 snapshot,
@@ -360,8 +361,9 @@ impl Coordinator {
         }
         let (mut connections, mut channels, mut has_new_topology) =
             (BTreeMap::new(), BTreeSet::new(), false);
-        for affected in changes.iter().chain(&overridden) {
-            self.choose_paces(now, (&snapshot, affected), &mut connections);
+        let change_counts = change_counts.into_iter().chain([1]);
+        for (affected, change_count) in changes.iter().chain(&overridden).zip(change_counts) {
+            self.choose_paces(now, (&snapshot, affected), change_count, &mut connections);
             channels.extend(affected.channels.iter().copied());
             has_new_topology |= affected.topology;
             self.mark_affected_channels(&snapshot, affected);

@@ -44,11 +44,13 @@ pub(super) enum Pace {
 
 impl Coordinator {
     /// Adds the sessions that `affected` concerns to `paces`. The changed users, and then the
-    /// listeners of small channels, get it at once if they are few.
+    /// listeners of small channels, get it at once if they are few. `affected` is the effect of
+    /// `change_count` changes.
     pub(super) fn choose_paces(
         &mut self,
         now: LocalTime,
         (snapshot, affected): (&Snapshot, &Affected),
+        change_count: usize,
         paces: &mut BTreeMap<ConnectionId, Pace>,
     ) {
         let count_listeners = |id: &ChannelId| {
@@ -58,9 +60,15 @@ impl Coordinator {
         };
         let is_small = |listener_count: usize| listener_count <= MAX_CREW_SIZE;
         let crew_sizes = affected.slices.iter().map(count_listeners).filter(|size| is_small(*size));
-        let has_few_users = affected.users.len() <= MAX_IMMEDIATE_USER_COUNT;
+        let user_count = affected.users.len();
+        let is_bundle = (MAX_IMMEDIATE_USER_COUNT + 1..=MAX_IMMEDIATE_USER_COUNT * change_count)
+            .contains(&user_count);
+        // Pacing spreads a burst. It would only delay a stream, whose changes therefore count singly.
+        let is_stream = is_bundle && self.pacer.record_bundle(now);
+        let share_count = if is_stream { change_count } else { 1 };
+        let has_few_users = user_count <= MAX_IMMEDIATE_USER_COUNT * share_count;
         let has_few_crew_members =
-            has_few_users && crew_sizes.sum::<usize>() <= MAX_PROMPT_LISTENER_COUNT;
+            has_few_users && crew_sizes.sum::<usize>() <= MAX_PROMPT_LISTENER_COUNT * share_count;
         let mut add_session = |connection, pace: Pace| {
             let known = paces.entry(connection).or_insert(pace);
             *known = pace.max(*known);
@@ -76,7 +84,7 @@ impl Coordinator {
                 add_session(connection, if is_prompt { Pace::Prompt } else { Pace::Paced });
             }
         }
-        self.pacer.record_batch(now, changed_session_count);
+        self.pacer.record_batch(now, changed_session_count / share_count);
     }
 
     pub(super) fn synchronize_session(&mut self, now: LocalTime, connection: ConnectionId) {

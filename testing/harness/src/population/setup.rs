@@ -5,7 +5,8 @@ use quayvox_routing::{Change, ChannelId, Operation, UserId};
 
 use super::{HEADSET_IDS, Population};
 
-const OPERATIONS_PER_CHANGE: usize = 5000;
+/// Each change costs several round trips, and a pass over the routes on each node.
+const OPERATIONS_PER_CHANGE: usize = 100_000;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the cluster has no user or channel named {0:?} after set-up")]

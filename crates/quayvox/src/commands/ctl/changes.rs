@@ -80,6 +80,7 @@ pub async fn run_command(command: ChangeCommand, context: &Context) -> anyhow::R
             users.iter().map(|user| Operation::unmute_user(user)).collect()
         }
         ChangeCommand::Apply { file } => {
+            context.allow_upload(&file);
             let Batch { operations, badges } = read_change(&file)?;
             return context.submit_with_badges(Change { operations }, badges).await;
         }

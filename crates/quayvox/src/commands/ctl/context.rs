@@ -1,6 +1,6 @@
 //! Options and operations that all `ctl` commands share.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -42,7 +42,7 @@ pub struct GlobalOptions {
     /// Fail if a named user, or an edited channel or account, has changed after this version
     #[arg(long, global = true, value_name = "VERSION")]
     pub base_version: Option<u64>,
-    /// The time limit, retries and --wait included
+    /// The time limit, retries and --wait included; the default grows with an uploaded file
     #[arg(long, global = true, value_parser = clap::value_parser!(u64).range(100..=3_600_000))]
     #[arg(env = "QUAYVOX_TIMEOUT_MS", default_value_t = ClientConfig::DEFAULT_TIMEOUT.as_millis() as u64)]
     pub timeout_ms: u64,
@@ -55,6 +55,7 @@ pub struct Context {
     pub key: String,
     client: Client,
     deadline: OnceCell<Instant>,
+    upload_time: Cell<Duration>,
 }
 
 impl Context {
@@ -73,6 +74,7 @@ impl Context {
             client_config: config,
             key,
             deadline,
+            upload_time: Cell::default(),
         })
     }
 
@@ -84,6 +86,16 @@ impl Context {
     /// The time limit starts at the first request, after any prompt or input.
     fn get_deadline(&self) -> Instant {
         *self.deadline.get_or_init(|| Instant::now() + self.client_config.timeout)
+            + self.upload_time.get()
+    }
+
+    /// Extends the default time limit for a request that carries the file at `path`.
+    pub fn allow_upload(&self, path: &Path) {
+        const BYTES_PER_SECOND: u32 = 256 << 10;
+        if self.client_config.timeout == ClientConfig::DEFAULT_TIMEOUT {
+            let size = std::fs::metadata(path).map_or(0, |metadata| metadata.len());
+            self.upload_time.set(Duration::from_secs(size) / BYTES_PER_SECOND);
+        }
     }
 
     /// Polls `condition` until the command's time limit, and returns whether it held.

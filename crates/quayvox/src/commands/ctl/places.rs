@@ -31,7 +31,8 @@ pub async fn run_command(command: PlaceCommand, context: &Context) -> anyhow::Re
     match command {
         PlaceCommand::Import { file, replace, sheet } => {
             let query = PlaceImportQuery { key: context.key.clone(), replace, sheet };
-            let request = build_upload("/v1/places/import", &file, &serde_json::to_value(query)?)?;
+            let request =
+                build_upload(context, "/v1/places/import", &file, &serde_json::to_value(query)?)?;
             let format_result = |PlaceImport { imported_count, total_count }: &PlaceImport| {
                 format!("imported {imported_count} BSSIDs; {total_count} have names")
             };

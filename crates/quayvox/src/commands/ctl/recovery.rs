@@ -73,6 +73,7 @@ async fn restore_backup(
     revive_removed_users: bool,
     context: &Context,
 ) -> anyhow::Result<()> {
+    context.allow_upload(path);
     let backup = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
     ensure!(
         context.options.confirm,

@@ -74,7 +74,12 @@ pub struct RosterFile {
 }
 
 impl RosterFile {
-    fn build_request(&self, action: &str, mut query: Value) -> anyhow::Result<Request> {
+    fn build_request(
+        &self,
+        context: &Context,
+        action: &str,
+        mut query: Value,
+    ) -> anyhow::Result<Request> {
         for (name, is_set) in [
             ("create_users", self.create_users),
             ("create_channels", self.create_channels),
@@ -85,12 +90,18 @@ impl RosterFile {
             query[name] = is_set.then_some(true).into();
         }
         query["sheet"] = self.sheet.clone().into();
-        build_upload(&format!("/v1/rosters/{action}"), &self.file, &query)
+        build_upload(context, &format!("/v1/rosters/{action}"), &self.file, &query)
     }
 }
 
 /// `query` is an object. Its null values are omitted.
-pub fn build_upload(path: &str, file: &Path, query: &Value) -> anyhow::Result<Request> {
+pub fn build_upload(
+    context: &Context,
+    path: &str,
+    file: &Path,
+    query: &Value,
+) -> anyhow::Result<Request> {
+    context.allow_upload(file);
     let mut bytes = Vec::new();
     std::fs::File::open(file)
         .and_then(|file| file.take(MAX_FILE_SIZE as u64 + 1).read_to_end(&mut bytes))
@@ -103,7 +114,7 @@ pub fn build_upload(path: &str, file: &Path, query: &Value) -> anyhow::Result<Re
 pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::Result<()> {
     match command {
         RosterCommand::Preview(roster) => {
-            let request = roster.build_request("preview", json!({}))?.mark_read_only();
+            let request = roster.build_request(context, "preview", json!({}))?.mark_read_only();
             let preview: RosterPreview = context.get_client().fetch_json(request).await?;
             context.print_value(&preview, format_preview)?;
             Ok(preview.check_issues()?)
@@ -117,7 +128,7 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
                 "skip_conflicts": skip_conflicts,
                 "confirmed": options.confirm,
             });
-            let request = roster.build_request("apply", query)?;
+            let request = roster.build_request(context, "apply", query)?;
             let RosterAcknowledgement {
                 acknowledgement,
                 is_empty,
@@ -166,7 +177,7 @@ pub async fn run_command(command: RosterCommand, context: &Context) -> anyhow::R
                 "file_name": file_name,
                 "confirmed": context.options.confirm,
             });
-            let request = roster.build_request("schedule", query)?;
+            let request = roster.build_request(context, "schedule", query)?;
             let format_text =
                 |schedule: &Schedule| format_schedules(std::slice::from_ref(schedule));
             context.print_response(request, format_text).await

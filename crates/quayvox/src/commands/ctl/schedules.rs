@@ -57,6 +57,7 @@ pub async fn run_command(command: ScheduleCommand, context: &Context) -> anyhow:
     let request = match command {
         ScheduleCommand::Add { file, at, time_zone, description } => {
             let at = parse_time(&at, time_zone.as_deref())?.to_string();
+            context.allow_upload(&file);
             let operations = read_change::<quayvox_routing::Change>(&file)?.operations;
             let body = ScheduleRequest { key, at, time_zone, description, operations };
             let format_text = |schedule: &_| format_schedules(std::slice::from_ref(schedule));

@@ -49,12 +49,13 @@ pub async fn run_command(options: SyncOptions, context: &Context) -> anyhow::Res
         "confirmed": context.options.confirm,
     });
     if preview {
-        let request = build_upload("/v1/users/sync/preview", &file, &query)?.mark_read_only();
+        let request =
+            build_upload(context, "/v1/users/sync/preview", &file, &query)?.mark_read_only();
         let preview: SyncPreview = context.get_client().fetch_json(request).await?;
         context.print_value(&preview, format_preview)?;
         return Ok(preview.check_issues()?);
     }
-    let request = build_upload("/v1/users/sync", &file, &query)?;
+    let request = build_upload(context, "/v1/users/sync", &file, &query)?;
     let answer: SyncAcknowledgement = context.get_client().fetch_json(request).await?;
     for user in &answer.held_back_users {
         print_diagnostic(format_args!(

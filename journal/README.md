@@ -17,6 +17,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Resuming after a power cut while a relay is dead](resume-without-relays.md)
 - [Control nodes that serve badly, and rebuilding the group](control-rebuild.md)
 - [Large transfers on a slow line](bulk-transfers.md)
+- [A large change that stops no small one](large-changes.md)
 - [One node's wrong clock](cluster-time.md)
 - [What "healthy" means](cluster-health.md)
 - [Calls and patches as routes](calls-and-patches.md)

@@ -12,6 +12,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, TransportCommand};
 use quayvox_protocol::trunk::envelope::DecodeEnvelopeError;
 use quayvox_routing::{NodeId, Revision};
+use quayvox_staging::Staging;
 
 use crate::Evidence;
 
@@ -290,7 +291,7 @@ impl Relays {
     /// Brings subscribers to `head`, those that have waited longest first. Subscribers at one
     /// revision share one encoded update. Returns whether the caller must pass the result of
     /// `encode_snapshot_message` to `set_snapshot_message`.
-    pub fn distribute_snapshot(&mut self, head: &SignedSnapshot) -> bool {
+    pub fn distribute_snapshot(&mut self, head: &SignedSnapshot, staging: &mut Staging) -> bool {
         let revision = Some(head.revision);
         if std::mem::replace(&mut self.counted_revision, revision) != revision {
             self.revision_count = (self.revision_count + 1).min(2 * IMMEDIATE_UPDATE_BURST);
@@ -336,6 +337,7 @@ impl Relays {
                 Some(encoded) if link.sent < Some(encoded.0) => encoded.clone(),
                 _ => continue,
             };
+            let message = staging.abbreviate_message(link.connection, message);
             if message.len() >= MIN_BULK_SIZE {
                 if !has_budget {
                     continue;

@@ -352,9 +352,7 @@ impl Staging {
     /// Each of the owner's commands must pass through this.
     pub fn translate_command(&mut self, command: TransportCommand) -> TransportCommand {
         match command {
-            TransportCommand::SendBulk { connection, message }
-                if message.len() > MAX_UNPACED_SIZE =>
-            {
+            TransportCommand::SendBulk { connection, message } => {
                 let message = self.abbreviate_message(connection, message);
                 TransportCommand::SendBulk { connection, message }
             }
@@ -366,8 +364,11 @@ impl Staging {
         }
     }
 
-    /// Abbreviations nest if a message has several payloads.
-    fn abbreviate_message(&mut self, connection: ConnectionId, message: Bytes) -> Bytes {
+    /// Returns the form in which a bulk message is sent. Abbreviations nest if it has several payloads.
+    pub fn abbreviate_message(&mut self, connection: ConnectionId, message: Bytes) -> Bytes {
+        if message.len() <= MAX_UNPACED_SIZE || Body::is_staging_message(&message) {
+            return message;
+        }
         let held = self.entries.iter().filter_map(|(id, entry)| {
             let target = entry
                 .targets

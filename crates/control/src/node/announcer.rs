@@ -7,6 +7,7 @@ use quayvox_protocol::distribution::STATUS_INTERVAL;
 use quayvox_protocol::signing::SignedSnapshot;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{NodeId, Revision};
+use quayvox_staging::Staging;
 
 use super::consensus::Consensus;
 use super::jobs::{JobOutput, Jobs};
@@ -42,9 +43,10 @@ impl Announcer {
         snapshot: &SignedSnapshot,
         is_current: bool,
         relays: &mut Relays,
+        staging: &mut Staging,
         jobs: &mut Jobs,
     ) {
-        if relays.distribute_snapshot(snapshot) {
+        if relays.distribute_snapshot(snapshot, staging) {
             let head = snapshot.clone();
             jobs.start_job(move || {
                 JobOutput::RelaySnapshot(head.revision, encode_snapshot_message(&head))

@@ -696,6 +696,7 @@ impl Control {
                 routes,
                 status.is_current,
                 &mut self.relays,
+                &mut self.large_requests.staging,
                 &mut self.jobs,
             );
         }

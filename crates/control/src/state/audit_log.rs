@@ -30,7 +30,9 @@ pub struct AuditLog {
 
 /// A record that fills a segment by itself, and that segment. It is no part of the log's value.
 #[derive(Clone, Debug, Default)]
-struct NextSegment(Option<Arc<(Arc<AuditRecord>, OnceLock<Arc<AuditSegment>>)>>);
+struct NextSegment(Option<Arc<(Arc<AuditRecord>, LazySegment)>>);
+
+type LazySegment = OnceLock<Arc<AuditSegment>>;
 
 impl PartialEq for NextSegment {
     fn eq(&self, _: &Self) -> bool {

@@ -219,11 +219,11 @@ impl Cluster {
             let Some(control) = host.control.as_mut().filter(|_| !is_blocked) else { continue };
             let is_selected =
                 |event: &TransportEvent, filter: &Option<MessageFilter>| match (event, filter) {
-                    (TransportEvent::Message { message, .. }, Some(filter)) => filter(
-                        from,
-                        to,
-                        &PeerEnvelope::from_bytes(message).unwrap().message.unwrap(),
-                    ),
+                    (TransportEvent::Message { message, .. }, Some(filter)) => {
+                        // A staging message is of no kind that the envelope knows.
+                        let message = PeerEnvelope::from_bytes(message).unwrap().message;
+                        message.is_some_and(|message| filter(from, to, &message))
+                    }
                     _ => false,
                 };
             while let Some(event) =

@@ -8,6 +8,7 @@ mod degraded_nodes;
 mod distribution;
 mod formats;
 mod known_issues;
+mod large_requests;
 mod mock_relay;
 mod random_faults;
 mod rebuild;

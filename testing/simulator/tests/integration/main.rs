@@ -5,6 +5,7 @@ mod cut_off_site;
 mod deadlines;
 mod degraded_relays;
 mod known_issues;
+mod large_changes;
 mod link_change;
 mod mass_emergency;
 mod overloaded_cell;

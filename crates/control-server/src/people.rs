@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use data_encoding::HEXLOWER;
 use quayvox_control::{ChangeCommand, Command, ScheduledChange};
+use quayvox_protocol::access::VOICE_RETENTION;
 use quayvox_roster::{SyncContext, SyncPlan};
 use quayvox_routing::operation::RemoveUser;
 use quayvox_routing::{Operation, SiteId, User, UserId};
@@ -73,8 +74,19 @@ impl SyncContext for ClusterContext<'_> {
 
     fn collect_held_back_users(&self, removals: &[Operation]) -> HashSet<UserId> {
         let names = SafetyRisks::from_operations(self.state, removals).collect_user_names();
-        names.into_iter().filter_map(|name| Some(self.state.snapshot.find_user(name)?.id)).collect()
+        let users = names.into_iter().filter_map(|name| self.state.snapshot.find_user(name));
+        users.map(|user| user.id).chain(collect_emergency_senders(self.state)).collect()
     }
+}
+
+/// Returns the users whose emergency still carries voice, which their removal would end.
+pub fn collect_emergency_senders(state: &NodeState) -> HashSet<UserId> {
+    let since_ms = state.clock.get_time().as_millisecond() - VOICE_RETENTION.as_millis() as i64;
+    let records = state.unlogged_alerts.collect_records(&state.alerts, since_ms);
+    let senders = records
+        .into_iter()
+        .filter_map(|record| state.snapshot.users.get(&UserId(record.alert.id.user)));
+    senders.map(|sender| sender.holder.unwrap_or(sender.id)).collect()
 }
 
 /// Returns `ChangeCommand::badges`.

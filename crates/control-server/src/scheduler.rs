@@ -12,12 +12,13 @@ use quayvox_control::{
     describe_change_error,
 };
 use quayvox_protocol::distribution::STATUS_TIMEOUT;
-use quayvox_routing::{Change, Role};
+use quayvox_routing::{Change, Operation, Role};
 
 use self::earlier_runs::{Assignments, find_prerequisites};
 use crate::Server;
 use crate::analysis::audit_format::RUN_KEY_PREFIX;
 use crate::analysis::safety::SafetyRisks;
+use crate::people::collect_emergency_senders;
 use crate::scheduled_work::{RunReport, ScheduledWork, encode_json, get_roster_scope};
 use crate::state::NodeState;
 
@@ -110,13 +111,21 @@ fn prepare_run(state: &NodeState, schedule: &ScheduledChange) -> anyhow::Result<
         skipped.push(format!("and {omitted_count} more"));
     }
     let mut report = RunReport { skipped, ..RunReport::default() };
-    let (operations, held_back) = match prerequisites {
+    let (mut operations, mut held_back) = match prerequisites {
         Some((ids, after)) => {
             report.prerequisite_ids = ids;
             SafetyRisks::from_snapshot(state, &after).split_in_order(operations)
         }
         None => SafetyRisks::from_operations(state, &operations).split_operations(operations),
     };
+    // Other operations could depend on a removal, so only a batch of leavers waits for an emergency.
+    if operations.iter().all(|operation| matches!(operation, Operation::RemoveUser(_))) {
+        let senders = collect_emergency_senders(state);
+        held_back.extend(operations.extract_if(.., |removal| {
+            let user = removal.get_user_name().and_then(|name| snapshot.find_user(name));
+            user.is_some_and(|user| senders.contains(&user.id))
+        }));
+    }
     let change = Change { operations };
     let mut run = ScheduledRun { id: schedule.id.clone(), ..ScheduledRun::default() };
     // An invalid change was not checked for risks, so it must not apply if it becomes valid.

@@ -106,6 +106,8 @@ pub struct Record {
     pub badge: Option<String>,
     pub status: Option<String>,
     pub bssid: Option<String>,
+    /// The name has two columns, and one of them is empty.
+    pub has_partial_name: bool,
 }
 
 impl Sheet {
@@ -264,6 +266,7 @@ fn parse_record(
     let (mut badge, mut status, mut bssid) = (None, None, None);
     // The kind of the column that has already used the value of the current merged range.
     let mut used_as = None;
+    let mut has_partial_name = false;
     let mut previous_text = String::new();
     for Cell { column, text, mut defect, is_continuation } in cells {
         used_as = used_as.filter(|_| is_continuation && text == previous_text);
@@ -293,6 +296,7 @@ fn parse_record(
             let column = rust_xlsxwriter::utility::column_number_to_name(column.min(16_383) as u16);
             return Err(ParseRosterError::UnreadableCell { row, column, text, defect });
         }
+        has_partial_name ^= matches!(kind, Column::GivenName | Column::FamilyName);
         match kind {
             Column::Name => entry.name = text,
             Column::GivenName => entry.name = format!("{text} {}", entry.name).trim().into(),
@@ -310,7 +314,7 @@ fn parse_record(
             Column::Ignored => {}
         }
     }
-    Ok(Record { entry, badge, status, bssid })
+    Ok(Record { entry, badge, status, bssid, has_partial_name })
 }
 
 /// Recognizes a long number as a spreadsheet saves it, such as `1,23457E+11`. `12E45` is hexadecimal.

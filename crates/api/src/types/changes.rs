@@ -84,9 +84,11 @@ pub struct SyncAcknowledgement {
     pub is_empty: bool,
     /// Such as `2 new, 1 renamed`. Null in the answer to a retry.
     pub summary: Option<String>,
-    /// The leavers who stay until a dispatcher confirms their removal, or a later sync finds their
-    /// safety-critical channel idle.
+    /// The leavers who stay until a dispatcher confirms their removal, or a later sync finds them in
+    /// no emergency, and in no safety-critical channel that is in use.
     pub held_back_users: Vec<String>,
+    /// The rows that are valid, but did not apply.
+    pub warnings: Vec<String>,
     pub ignored_columns: Vec<String>,
     /// The headers of hidden columns, which are ignored.
     pub hidden_columns: Vec<String>,

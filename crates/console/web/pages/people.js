@@ -17,11 +17,11 @@ import { createPagedTable, createUploadForm, describeOmissions } from "../upload
 
 /** @typedef {{kind: string, name?: string, site?: string, owner?: string, is_online?: boolean}} Update */
 /** @typedef {{row: number | null, user: string, number: string | null, updates: Update[]}} Change */
-/** @typedef {import("../uploads.js").FilePreview & {changes: Change[], confirmation_reasons: string[]}} Preview */
+/** @typedef {import("../uploads.js").FilePreview & {changes: Change[], warnings: string[], confirmation_reasons: string[]}} Preview */
 
 /** @type {Record<string, (update: Update) => [text: string, tone?: string]>} Those to review first lead. */
 const UPDATES = {
-  hold_back: () => ["Leaver, held back: safety-critical channel in use", "warning"],
+  hold_back: () => ["Leaver, held back for a lift or an emergency", "warning"],
   remove: ({ is_online }) => [is_online ? "Leaver, online" : "Leaver", "danger"],
   defer_badge: ({ owner }) => [`${owner} still has the badge`, "warning"],
   remove_badge: () => ["Loses the badge", "warning"],
@@ -88,6 +88,7 @@ function describePreview(preview, { fileName, sendFile, closePreview }) {
     ...confirmation_reasons.map((reason) =>
       createElement("p", "banner danger", `Check the file: ${reason}.`),
     ),
+    ...preview.warnings.map((warning) => createElement("p", "banner warning", warning)),
     ...describeOmissions(preview),
     createRow(applyButton),
     createPagedTable(

@@ -131,6 +131,7 @@ async fn sync_users(
         is_empty,
         summary,
         held_back_users: leavers.iter().map(|id| get_user(id).name.to_string()).collect(),
+        warnings: plan.preview.warnings.clone(),
         ignored_columns: plan.preview.ignored_columns.clone(),
         hidden_columns: plan.preview.hidden_columns.clone(),
         hidden_row_count: plan.preview.hidden_row_count,
@@ -212,8 +213,8 @@ fn require_previewed_people(
     let get_fields = |user: &User| (user.build_reference(), user.site, user.badge_serial);
     let is_changed = |PersonChange { user, number, updates, .. }: &&PersonChange| {
         if updates.contains(&PersonUpdate::Add) {
-            let was_known = number.iter().any(|number| base.find_user_by_number(number).is_some());
-            return was_known;
+            let owner = number.as_ref().and_then(|number| base.find_user_by_number(number));
+            return owner.is_some_and(|owner| !current.users.contains_key(&owner.id));
         }
         current.find_user(user).is_none_or(|user| {
             base.users.get(&user.id).is_none_or(|old| get_fields(old) != get_fields(user))

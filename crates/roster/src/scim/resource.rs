@@ -142,6 +142,7 @@ impl UserResource {
             self.get_text(Attribute::Site).or(previous.get_text(Attribute::Site).and(Some("")));
         PersonEntry {
             row: None,
+            has_partial_name: false,
             name: name.unwrap_or_default().into(),
             number: self.get_number().map(String::from),
             site: site.map(String::from),

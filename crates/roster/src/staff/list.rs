@@ -7,6 +7,7 @@ use quayvox_routing::{
     User, UserKind, fold_name, fold_number, normalize_number, normalize_spacing,
 };
 
+use super::plan::shares_word;
 use super::{PersonEntry, StatusValues, SyncPlan, SyncPlanner};
 use crate::ParseRosterError;
 use crate::columns::{Column, Layout};
@@ -33,12 +34,12 @@ impl StaffList {
             return Err(ParseRosterError::Truncated(row));
         }
         let (rows, omissions) =
-            sheet.parse_records(|Record { entry, badge, status, .. }| {
+            sheet.parse_records(|Record { entry, badge, status, has_partial_name, .. }| {
                 let (row, name, number, site) =
                     (Some(entry.row), entry.name, entry.number, entry.site);
                 let badge = badge.map(|badge| normalize_spacing(&badge).into_owned());
                 let badge = badge.filter(|badge| !is_badge_placeholder(badge));
-                (PersonEntry { row, name, number, site, badge }, status)
+                (PersonEntry { row, name, has_partial_name, number, site, badge }, status)
             })?;
         Ok(Self { rows, omissions })
     }
@@ -55,12 +56,24 @@ impl StaffList {
         is_covered: impl Fn(&User) -> bool,
     ) -> SyncPlan {
         let snapshot = planner.snapshot;
-        let (entries, leaver_rows) = self.split_rows(&mut planner, statuses);
+        let (entries, leaver_entries) = self.split_rows(&mut planner, statuses);
         let mut listed_users = HashSet::new();
         // The people with no number whom a row has matched by name, with that row.
         let mut adopting_rows = HashMap::new();
         for entry in entries {
-            let user = planner.find_person(entry);
+            let mut user = planner.find_person(entry);
+            // The file also lists the number's earlier owner, whose headsets must not pass on.
+            if let Some(owner) = user.filter(|user| is_number_reused(user, entry, &leaver_entries))
+            {
+                if planner.is_held_back(owner) {
+                    planner.report_warning(
+                        entry,
+                        format!("{:?} is added once {:?} is removed", entry.name, owner.name),
+                    );
+                    continue;
+                }
+                user = None;
+            }
             if let Some(user) = user.filter(|user| user.number.is_none())
                 && let Some(first_row) = adopting_rows.insert(user.id, entry.row).flatten()
             {
@@ -81,9 +94,24 @@ impl StaffList {
             else {
                 continue;
             };
-            let row = leaver_rows.get(&fold_number(number)).copied().flatten();
+            let row = leaver_entries.get(&fold_number(number)).and_then(|entry| entry.row);
             if row.is_some() || is_covered(user) {
                 planner.remove_person(user, row);
+            }
+        }
+        let mut leavers = Vec::from_iter(leaver_entries.into_values());
+        leavers.sort_by_key(|entry| entry.row);
+        for entry in leavers {
+            // An export holds decades of former staff, so a name alone removes nobody.
+            if let Some(user) = planner.find_person(entry)
+                && user.number.is_none()
+                && !listed_users.contains(&user.id)
+            {
+                let message = format!(
+                    "{:?} has this leaver's name but no number, and so stays; if it is the same person, run `ctl user remove`",
+                    user.name
+                );
+                planner.report_warning(entry, message);
             }
         }
         let mut plan = planner.finish_plan();
@@ -99,14 +127,14 @@ impl StaffList {
         plan
     }
 
-    /// Returns the employees, and the leavers' rows by folded number. Someone who was hired again
+    /// Returns the employees, and the leavers by folded number. Someone who was hired again
     /// has both kinds of row.
     fn split_rows(
         &self,
         planner: &mut SyncPlanner,
         statuses: &StatusValues,
-    ) -> (Vec<&PersonEntry>, HashMap<String, Option<usize>>) {
-        let (mut entries, mut leaver_rows) = (Vec::new(), HashMap::new());
+    ) -> (Vec<&PersonEntry>, HashMap<String, &PersonEntry>) {
+        let (mut entries, mut leaver_entries) = (Vec::new(), HashMap::new());
         let mut first_entries = HashMap::with_capacity(self.rows.len());
         let mut parsed_statuses = HashMap::new();
         for (entry, status) in &self.rows {
@@ -119,7 +147,7 @@ impl StaffList {
             };
             match number.and_then(|number| Ok((fold_number(&number), is_active.clone()?))) {
                 Err(message) => planner.report_issue(entry.row, message, None),
-                Ok((key, false)) => drop(leaver_rows.insert(key, entry.row)),
+                Ok((key, false)) => drop(leaver_entries.insert(key, entry)),
                 Ok((key, true)) => match first_entries.entry(key) {
                     MapEntry::Vacant(slot) => entries.push(*slot.insert(entry)),
                     // An export has one row for each of a person's positions.
@@ -135,8 +163,18 @@ impl StaffList {
                 },
             }
         }
-        (entries, leaver_rows)
+        (entries, leaver_entries)
     }
+}
+
+fn is_number_reused(
+    owner: &User,
+    entry: &PersonEntry,
+    leaver_entries: &HashMap<String, &PersonEntry>,
+) -> bool {
+    owner.number.as_ref().is_some_and(|number| leaver_entries.contains_key(&fold_number(number)))
+        && !entry.name.is_empty()
+        && !shares_word(&entry.name, owner.get_plain_name())
 }
 
 fn is_badge_placeholder(badge: &str) -> bool {

@@ -26,6 +26,8 @@ pub struct PersonEntry {
     pub row: Option<usize>,
     /// May be empty for an existing person.
     pub name: String,
+    /// `name` lacks the first or the last name, so it renames nobody.
+    pub has_partial_name: bool,
     pub number: Option<String>,
     pub site: Option<String>,
     pub badge: Option<String>,
@@ -38,7 +40,8 @@ pub trait SyncContext {
     fn find_badge_owner(&self, badge: &str) -> Result<Option<UserId>, String>;
     fn has_badge(&self, user: &User) -> bool;
     fn may_be_online(&self, user: &User) -> bool;
-    /// Returns the users whom `removals` would take out of a safety-critical channel that is in use.
+    /// Returns the users whom `removals` would take out of a safety-critical channel that is in use,
+    /// and those in an emergency.
     fn collect_held_back_users(&self, removals: &[Operation]) -> HashSet<UserId>;
 }
 
@@ -143,6 +146,18 @@ impl<'a> SyncPlanner<'a> {
         self.leavers.push((user, row));
     }
 
+    pub(super) fn is_held_back(&self, user: &User) -> bool {
+        let removal = RemoveUser { user: user.build_reference() };
+        self.context.collect_held_back_users(&[removal.into()]).contains(&user.id)
+    }
+
+    pub(super) fn report_warning(&mut self, entry: &PersonEntry, message: String) {
+        self.plan
+            .preview
+            .warnings
+            .push(format!("row {}: {message}", entry.row.unwrap_or_default()));
+    }
+
     pub(super) fn has_issue(&self) -> bool {
         self.plan.preview.issue_count > 0
     }
@@ -168,7 +183,9 @@ impl<'a> SyncPlanner<'a> {
     ) -> Result<(), (String, Option<String>)> {
         let PersonEntry { row, number, .. } = entry;
         let name = match (user, normalize_spacing(&entry.name)) {
-            (Some(user), name) if name.is_empty() => user.get_plain_name().into(),
+            (Some(user), name) if name.is_empty() || entry.has_partial_name => {
+                user.get_plain_name().into()
+            }
             // An export shows the qualified name of a namesake.
             (Some(user), name) if name == *user.name => user.get_plain_name().into(),
             (None, name) if name.is_empty() => {
@@ -430,7 +447,7 @@ fn describe_change(user: &User, row: Option<usize>, update: PersonUpdate) -> Per
     PersonChange { row, user: user.name.to_string(), number, updates: vec![update] }
 }
 
-fn shares_word(name: &str, other: &str) -> bool {
+pub(super) fn shares_word(name: &str, other: &str) -> bool {
     let [name, other] = [name, other].map(transliterate_name);
     let is_separator = |character: char| !character.is_alphanumeric();
     let mut words = name.split(is_separator).filter(|word| !word.is_empty());

@@ -17,6 +17,8 @@ pub struct SyncPreview {
     /// How many of the rows are hidden or filtered out. They apply like the others.
     pub hidden_row_count: usize,
     pub changes: Vec<PersonChange>,
+    /// The rows that are valid, but do not apply.
+    pub warnings: Vec<String>,
     /// Why the sync needs `confirmed`; empty if it does not.
     pub confirmation_reasons: Vec<String>,
     /// A file with any issue cannot be applied.
@@ -58,7 +60,7 @@ pub enum PersonUpdate {
     Remove {
         is_online: bool,
     },
-    /// A leaver who stays, because of a safety-critical channel that is in use.
+    /// A leaver who stays, because of an emergency, or a safety-critical channel that is in use.
     HoldBack {
         is_online: bool,
     },
@@ -113,7 +115,7 @@ impl std::fmt::Display for PersonUpdate {
             Self::Remove { is_online: true } => write!(formatter, "removed, although online"),
             Self::Remove { is_online: false } => write!(formatter, "removed"),
             Self::HoldBack { .. } => {
-                write!(formatter, "leaver, held back for a safety-critical channel in use")
+                write!(formatter, "leaver, held back for a lift or an emergency")
             }
         }
     }

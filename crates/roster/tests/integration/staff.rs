@@ -196,6 +196,32 @@ fn someone_who_was_hired_again_or_has_two_positions_stays() {
 }
 
 #[test]
+fn a_reused_number_is_a_new_person_once_its_owner_can_be_removed() {
+    let mut port = Port::new("1;Anna Bæk;North;a1");
+    let anna = port.snapshot.find_user("Anna Bæk").unwrap().id;
+    let rows = "1;Anna Bæk;North;a1;Terminated\n1;Carl Dam;North;;Active";
+    port.lift_names = vec!["Anna Bæk"];
+    assert_eq!(
+        port.sync_rows(rows).warnings,
+        ["row 3: \"Carl Dam\" is added once \"Anna Bæk\" is removed"]
+    );
+    port.lift_names.clear();
+    assert_eq!(port.sync_rows(rows).summarize_changes(), "1 new, 1 removed");
+    assert_eq!(port.list_people(), ["1;Carl Dam;North;"]);
+    assert!(!port.snapshot.users.contains_key(&anna));
+    assert_eq!(port.sync_rows(rows).changes, []);
+}
+
+#[test]
+fn a_name_alone_removes_nobody_and_half_a_name_renames_nobody() {
+    let port = Port::new("1;Anna Bæk;North;a1");
+    let file = "Employee ID;First name;Last name;Status\n1;Anna;;\n2;;Visitor;Terminated\n";
+    let SyncPreview { changes, warnings, .. } = port.plan_file(file).preview;
+    assert_eq!(changes, []);
+    assert!(warnings[0].starts_with("row 3: \"Visitor\" has this leaver's name"), "{warnings:?}");
+}
+
+#[test]
 fn removing_over_one_percent_or_anyone_online_needs_confirmation() {
     let build_rows = |count: usize, prefix: &str| {
         String::from_iter((1..=count).map(|number| format!("{number};{prefix}{number};;;\n")))

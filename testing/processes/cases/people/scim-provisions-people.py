@@ -54,6 +54,24 @@ def check_refusals(cluster, provider):
     provider.create_user("Eva", "9", expected_status=400, site="Nowhere")
 
 
+def check_emergency(cluster, provider):
+    """The leaver's removal waits for a dispatcher, and a DELETE finds them after a sync."""
+    gus = provider.create_user("Gus", "7")
+    device = cluster.create_pooled_headset("A2").start_process()
+    provider.patch_user(gus, badge="G7")
+    device.sign_in("G7")
+    device.run_command("emergency")
+    alerts = require(lambda: cluster.get_json("alert", "list"), "the emergency is listed")
+    provider.patch_user(gus, active=False)
+    schedule_ids = require(lambda: list_held_back(cluster), "the removal of Gus is listed")
+    assert device.get_status()["user"] == "Gus"
+    cluster.run_ctl("alert", "acknowledge", alerts[0]["id"])
+    cluster.run_ctl("schedule", "confirm", *schedule_ids)
+    (cluster.directory / "hr.csv").write_text("Employee ID;Name\n7;Gus\n")
+    cluster.run_ctl("user", "sync", "hr.csv", "--partial")
+    provider.send_request("DELETE", gus, expected_status=204)
+
+
 def run_test(cluster, is_control):
     cluster.start_cluster(channels=["Gang"])
     cluster.run_ctl("channel", "add", "Lift", "--safety-critical")
@@ -62,6 +80,7 @@ def run_test(cluster, is_control):
     provider = Provider(cluster, "--role=dispatcher")
     anna, cai = provider.create_user("Anna", "1", badge=BADGE), provider.create_user("Cai", "003")
     check_refusals(cluster, provider)
+    check_emergency(cluster, provider)
     assert list_names(cluster) == ["Anna", "Cai", "Dan"]
     device = cluster.create_pooled_headset("A1").start_process()
     device.sign_in(BADGE)

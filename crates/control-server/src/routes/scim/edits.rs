@@ -3,7 +3,7 @@
 use quayvox_api::types::ErrorCode;
 use quayvox_control::{Command, Provision, ProvisionedUser, Request};
 use quayvox_roster::scim::{Attribute, InvalidRequest, UserResource};
-use quayvox_roster::{PersonEntry, PersonUpdate, SyncPlan, SyncPlanner};
+use quayvox_roster::{PersonEntry, PersonUpdate, SyncPlan, SyncPlanner, resembles_name};
 use quayvox_routing::{User, UserId};
 use serde_json::Value;
 
@@ -89,15 +89,12 @@ fn build_request(
             other.user_name
         )));
     }
-    let entry =
-        resource.as_ref().map(|resource| resource.build_entry(&previous)).unwrap_or_default();
+    let entry = resource.as_ref().unwrap_or(&previous).build_entry(&previous);
     let is_active = resource.as_ref().is_some_and(UserResource::is_active);
     let context = ClusterContext::new(caller, state);
     let planner = SyncPlanner::new(&state.snapshot, &context);
-    // A name alone does not identify a leaver.
-    let may_match = is_active || (stored.is_none() && entry.number.is_some());
     let person = match person {
-        None if may_match => find_unclaimed_person(state, &planner, &entry, is_active)?,
+        None => find_unclaimed_person(state, &planner, &entry, is_active)?,
         person => person,
     };
     let plan = plan_person(planner, person, is_active.then_some(&entry))?;
@@ -135,7 +132,10 @@ fn find_unclaimed_person<'a>(
     entry: &PersonEntry,
     is_active: bool,
 ) -> ScimResult<Option<&'a User>> {
-    let person = planner.find_person(entry).filter(|person| is_active || person.number.is_some());
+    // A name can recur and a number can be reused, so a leaver needs both.
+    let person = planner.find_person(entry).filter(|person| {
+        is_active || (person.number.is_some() && resembles_name(&entry.name, person))
+    });
     let owner = person.and_then(|person| state.provisioned_users.find_by_user(person.id));
     match person.zip(owner) {
         None => Ok(person),

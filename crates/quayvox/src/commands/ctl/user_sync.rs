@@ -59,8 +59,11 @@ pub async fn run_command(options: SyncOptions, context: &Context) -> anyhow::Res
     let answer: SyncAcknowledgement = context.get_client().fetch_json(request).await?;
     for user in &answer.held_back_users {
         print_diagnostic(format_args!(
-            "warning: leaver {user:?} is held back, because a safety-critical channel is in use; see `ctl schedule list`"
+            "warning: leaver {user:?} is held back for a lift or an emergency; see `ctl schedule list`"
         ));
+    }
+    for warning in &answer.warnings {
+        print_diagnostic(format_args!("warning: {warning}"));
     }
     if !context.options.json {
         let SyncAcknowledgement { summary, ignored_columns, hidden_columns, .. } = &answer;
@@ -76,6 +79,9 @@ fn format_preview(preview: &SyncPreview) -> String {
     let SyncPreview { ignored_columns, hidden_columns, hidden_row_count, changes, .. } = preview;
     let mut text = format!("{} rows: {}", preview.row_count, preview.summarize_changes());
     text += &format_omissions(ignored_columns, hidden_columns, *hidden_row_count);
+    for warning in &preview.warnings {
+        text += &format!("\n{warning}");
+    }
     for reason in &preview.confirmation_reasons {
         text += &format!("\nit needs --confirm: {reason}");
     }

@@ -60,7 +60,7 @@ pub enum UserCommand {
     /// Add, update and remove people and their badges, as an HR export states
     #[command(after_help = "\
 Someone who has an employee number and no row is a leaver. Removing anyone who is online, or over 1% of
-the people, needs --confirm. A leaver in a safety-critical channel that is in use is held back even so.
+the people, needs --confirm. A leaver who is on a lift or in an emergency is held back even so.
 
 Example:
   quayvox ctl user sync hr.csv --preview")]

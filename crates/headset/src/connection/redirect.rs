@@ -22,9 +22,7 @@ impl Connections {
         repairs: impl Iterator<Item = Outgoing>,
     ) -> bool {
         let node = self.sessions[session_index].node;
-        if self.get_plan().uplink_copy_count > 1
-            || ![self.primary, self.standby].contains(&Some(node))
-        {
+        if ![self.primary, self.standby].contains(&Some(node)) {
             return false;
         }
         let (was_redirected, is_standby) =

@@ -57,6 +57,9 @@ pub struct Heartbeat {
     /// The sender takes the recipient for stalled, and redirects its talkers.
     #[prost(bool, tag = "13")]
     pub covers_stall: bool,
+    /// For lack of CPU time, the sender has recently left some listeners of a stalled relay out.
+    #[prost(bool, tag = "16")]
+    pub has_shed_cover: bool,
 }
 
 impl Heartbeat {

@@ -76,6 +76,7 @@ fn the_largest_heartbeat_fits() {
         max_silence_millis: u32::MAX,
         stall_cost_millis: u32::MAX,
         covers_stall: true,
+        has_shed_cover: true,
         requests_copies: true,
         revision: Some(Revision::new(u32::MAX, u64::MAX).into()),
         is_current: true,

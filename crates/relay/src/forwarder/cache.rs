@@ -45,6 +45,7 @@ pub(super) struct CachedFrame {
     /// A listener has reported that it leaves the frame out.
     pub has_listener_notice: bool,
     pub mesh_source: Option<NodeId>,
+    pub received_at: LocalTime,
     pub frame: StoredFrame,
 }
 
@@ -215,6 +216,7 @@ impl FrameCache {
             sent_paths,
             has_listener_notice: false,
             mesh_source: None,
+            received_at: now,
             frame: *frame,
         });
         (stream.passed, stream.last_insert) = (passed, now);

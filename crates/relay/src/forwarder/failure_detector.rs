@@ -17,7 +17,7 @@ pub(super) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(20);
 /// The silence that counts as a failure, in fast intervals.
 const MISSED_HEARTBEAT_COUNT: u32 = 3;
 /// Standbys cover a shorter silence, and a failure makes the peer's headsets leave it.
-const MIN_FAILURE_SILENCE: Duration = Duration::from_millis(120);
+pub(super) const MIN_FAILURE_SILENCE: Duration = Duration::from_millis(120);
 /// The heartbeat interval of a monitoring relay, and the shortest of a trunk that is down.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);

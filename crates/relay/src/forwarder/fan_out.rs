@@ -10,7 +10,6 @@ use quayvox_routing::Verdict;
 use smallvec::SmallVec;
 
 use super::cache::FrameHandle;
-use super::hedge::should_cover;
 use super::held_frames::HeldFrame;
 use super::hold::FrameTiming;
 use super::load::LoadLevel;
@@ -344,7 +343,7 @@ impl Forwarder {
                 listener.routed_frame_count =
                     listener.routed_frame_count.wrapping_add(routed_frame_count);
                 Delivery::First
-            } else if should_cover(now, condition, listener, &self.scheduler) {
+            } else if self.cover_policy.should_cover(now, condition, listener, &self.scheduler) {
                 Delivery::Takeover
             } else {
                 Delivery::Second

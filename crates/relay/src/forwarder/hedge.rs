@@ -4,11 +4,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{Delivery, FRAME_DURATION, FrameId, RepairPolicy};
+use quayvox_protocol::datagram::{Delivery, FRAME_DURATION, FrameId};
 use quayvox_protocol::time::LocalTime;
+use quayvox_routing::NodeId;
 
 use super::Forwarder;
 use super::cache::FrameHandle;
+use super::failure_detector::MIN_FAILURE_SILENCE;
 use super::load::LoadLevel;
 use super::partners::PartnerIndex;
 use super::scheduler::{Scheduler, TrafficClass};
@@ -57,24 +59,37 @@ fn remove_old_entries<T>(entries: &mut VecDeque<Entry<T>>, now: LocalTime) {
     while entries.pop_front_if(|entry| entry.due_at + LOG_DURATION < now).is_some() {}
 }
 
-/// Returns whether a standby serves `listener`, whose primary is in `condition`. A short stall does
-/// not justify the duplicates where CPU time or a line's capacity is scarce.
-#[inline]
-pub(super) fn should_cover(
-    now: LocalTime,
-    condition: Condition,
-    listener: &Listener,
-    scheduler: &Scheduler,
-) -> bool {
-    match condition {
-        Condition::Running => false,
-        Condition::Stalled => {
-            listener.remote_site.is_none()
-                && (scheduler.get_load_level(now) == LoadLevel::Normal
-                    || now < listener.priority_speech_until
-                        && scheduler.permits_repair(now, listener))
+/// Decides which listeners a standby serves.
+#[derive(Default)]
+pub(super) struct CoverPolicy {
+    shed_until: LocalTime,
+}
+
+impl CoverPolicy {
+    /// `condition` is that of the primary of `listener`. A short stall does not justify the
+    /// duplicates where CPU time or a line's capacity is scarce.
+    #[inline]
+    pub fn should_cover(
+        &mut self,
+        now: LocalTime,
+        condition: Condition,
+        listener: &Listener,
+        scheduler: &Scheduler,
+    ) -> bool {
+        if condition != Condition::Stalled || listener.remote_site.is_some() {
+            return condition > Condition::Stalled;
         }
-        Condition::Silent | Condition::Failed => true,
+        let has_capacity = scheduler.get_load_level(now) == LoadLevel::Normal
+            || now < listener.priority_speech_until && scheduler.permits_repair(now, listener);
+        if !has_capacity {
+            self.shed_until = now + MIN_FAILURE_SILENCE;
+        }
+        has_capacity
+    }
+
+    /// See `Heartbeat::has_shed_cover`.
+    pub fn has_shed(&self, now: LocalTime) -> bool {
+        now < self.shed_until
     }
 }
 
@@ -102,11 +117,35 @@ impl Forwarder {
         }
         let id = FrameId { sequence: stamp.sequence.wrapping_add(1), ..stamp.get_id() };
         if matches!(condition, Condition::Stalled | Condition::Silent) {
-            let result =
-                redirect_talker(now, (index, listener), (&session.policy, id), &mut self.scheduler);
+            let result = redirect_talker(now, (index, listener), id, &mut self.scheduler);
             self.counters.count_error(result);
         } else {
             self.standby_log.push_talker(now, index, id);
+        }
+    }
+
+    /// Drops the queued frames that `standby` has sent during this relay's stall, which began after
+    /// `since`. They would only add a burst to the access point's queue.
+    pub(super) fn drop_covered_frames(&mut self, standby: NodeId, since: LocalTime) {
+        let partner = self.partners.find_index(standby);
+        for listener in &mut self.table.listeners {
+            // Only a link with loss and spare airtime requests copies of a burst's start.
+            let needs_copies = listener.start_frame_count > 0;
+            if listener.partner != partner || listener.remote_site.is_some() || needs_copies {
+                continue;
+            }
+            listener.pending.retain(|record| {
+                let Pending::Frame(handle, Delivery::First) = *record else { return true };
+                // A frame from this relay's own input has yet to reach the standby.
+                let is_covered = self
+                    .cache
+                    .get_entry(handle)
+                    .is_some_and(|entry| entry.mesh_source.is_some() || entry.received_at <= since);
+                if is_covered {
+                    self.counters.count_drop(DropReason::Duplicate);
+                }
+                !is_covered
+            });
         }
     }
 
@@ -118,17 +157,12 @@ impl Forwarder {
         (partner, condition): (PartnerIndex, Condition),
         silent_since: LocalTime,
     ) {
-        let Self { standby_log, table, scheduler, counters, cache, .. } = self;
+        let Self { standby_log, cover_policy, table, scheduler, counters, cache, .. } = self;
         standby_log.talkers.retain(|&Entry { session_index: index, content: id, .. }| {
-            let Some((session, listener)) = table.get_mut(index) else { return false };
+            let Some((_, listener)) = table.get_mut(index) else { return false };
             let is_covered = listener.partner == Some(partner) && cache.find_cached(id).is_none();
             if is_covered {
-                counters.count_error(redirect_talker(
-                    now,
-                    (index, listener),
-                    (&session.policy, id),
-                    scheduler,
-                ));
+                counters.count_error(redirect_talker(now, (index, listener), id, scheduler));
             }
             !is_covered
         });
@@ -136,7 +170,7 @@ impl Forwarder {
             let listener = &mut table.listeners[index as usize];
             let is_covered = due_at + ARRIVAL_SKEW >= silent_since
                 && (listener.partner, listener.is_primary) == (Some(partner), false)
-                && should_cover(now, condition, listener, scheduler);
+                && cover_policy.should_cover(now, condition, listener, scheduler);
             if is_covered {
                 let (class, record) =
                     (TrafficClass::Repair, Pending::Frame(handle, Delivery::Takeover));
@@ -148,15 +182,15 @@ impl Forwarder {
     }
 }
 
-/// Asks a talker who sends single copies to send the frames from `id` on to this relay.
+/// Asks a talker to send the frames from `id` on to this relay.
 pub(super) fn redirect_talker(
     now: LocalTime,
     (index, listener): (u32, &mut Listener),
-    (policy, id): (&RepairPolicy, FrameId),
+    id: FrameId,
     scheduler: &mut Scheduler,
 ) -> Result<(), DropReason> {
     let record = Pending::Redirect(id);
-    if !policy.has_single_copy || listener.pending.contains(&record) {
+    if listener.pending.contains(&record) {
         return Ok(());
     }
     scheduler.push_record(now, TrafficClass::Signalling, (index, listener), record)

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::Forwarder;
 use super::trunk::Trunk;
-use crate::worker::Condition;
+use crate::worker::{Condition, Transfer};
 
 /// Covers a long tick at both relays.
 const SILENCE_MARGIN: Duration = Duration::from_millis(4);
@@ -34,6 +34,17 @@ impl Trunk {
         self.remote_site.is_none()
             && self.is_directly_up()
             && (self.detector.is_monitoring(now) || self.detector.has_fast_rate(now))
+    }
+
+    /// Returns whether the peer has just said that it serves this relay's listeners. It does so until
+    /// it gets the next datagram.
+    fn has_covered_own_stall(&self, now: LocalTime) -> bool {
+        let received_at = self.detector.last_received;
+        self.heartbeat.covers_stall
+            && !self.heartbeat.has_shed_cover
+            && self.get_peer_condition() == Condition::Running
+            && received_at > self.last_sent + SILENCE_MARGIN
+            && now < received_at + SILENCE_MARGIN
     }
 
     /// Returns when the silence that this relay has announced as its longest ends.
@@ -72,6 +83,12 @@ impl Forwarder {
         (self.stall_detector.trunk_indices)
             .retain(|index| trunks.get(*index).is_some_and(|trunk| trunk.needs_stall_timers(now)));
         for index in self.stall_detector.trunk_indices.clone() {
+            let trunk = &mut self.trunks.trunks[index];
+            if trunk.has_covered_own_stall(now) {
+                let (node, since) = (trunk.id.node, trunk.last_sent);
+                self.drop_covered_frames(node, since);
+                self.broadcast_transfer(Transfer::StallCovered(node, since));
+            }
             let trunk = &mut self.trunks.trunks[index];
             let needs_keep_alive = trunk.get_keep_alive_deadline().is_some_and(|time| time <= now);
             while let Some((_, condition)) =

@@ -151,7 +151,7 @@ impl Forwarder {
             self.counters.count_error(redirect_talker(
                 now,
                 (index, listener),
-                (&session.policy, expected.id),
+                expected.id,
                 &mut self.scheduler,
             ));
         }

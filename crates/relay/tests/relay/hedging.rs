@@ -44,6 +44,38 @@ fn the_standby_sends_each_frame_of_a_stall_within_its_slack_and_then_stops() {
 }
 
 #[test]
+fn a_resumed_primary_sends_only_the_frames_that_its_standby_has_shed() {
+    for is_standby_overloaded in [false, true] {
+        let policy = RepairPolicy { start_frame_count: 0, ..Default::default() };
+        let mut cluster = start_burst([2, 1], policy);
+        cluster.get_host(2).is_paused = true;
+        let stamp = cluster.headsets[0].create_stamp();
+        cluster.headsets[0].send_frame(cluster.now, stamp);
+        for elapsed_ms in 0..22 {
+            let now = cluster.now;
+            if is_standby_overloaded && elapsed_ms > 2 {
+                cluster.get_relay(1).report_overload(now);
+            }
+            cluster.run_for_ms(1);
+        }
+        cluster.get_host(2).is_paused = false;
+        cluster.run_for_ms(30);
+        let relays = Vec::from_iter(cluster.headsets[1].frames.iter().map(|frame| frame.relay));
+        assert_eq!(relays, [NodeId(1 + u32::from(is_standby_overloaded))]);
+    }
+}
+
+#[test]
+fn a_talker_whose_second_copy_is_missing_is_redirected() {
+    let mut cluster = start_burst([1, 2], RepairPolicy { nack_count: 1, ..Default::default() });
+    cluster.get_host(1).is_paused = true;
+    let stamp = cluster.headsets[0].create_stamp();
+    cluster.run_for_ms(60);
+    let redirect = *cluster.headsets[0].redirects.first().unwrap();
+    assert!(redirect.0 == NodeId(2) && redirect.1.sequence - stamp.sequence <= 1);
+}
+
+#[test]
 fn a_standby_sends_nothing_while_the_primary_runs() {
     let mut cluster = start_burst([1, 2], RepairPolicy::default());
     let heartbeat_count = cluster.get_count(1, Counter::TrunkHeartbeatsSent);

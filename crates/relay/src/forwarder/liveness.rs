@@ -12,6 +12,7 @@ use quayvox_routing::NodeId;
 use super::Forwarder;
 use super::failure_detector::MESH_FAST_INTERVAL;
 use super::stall_monitor::StallMonitor;
+use super::trunk::Trunk;
 use crate::Counter;
 use crate::worker::{
     Condition, Observation, PeerHealth, TRUNK_WORKER, Transfer, TrunkState, WorkerTraffic,
@@ -234,6 +235,7 @@ impl Forwarder {
         if is_mesh && trunk.reported_condition.replace(health.condition) != Some(health.condition) {
             self.publish_peer_health(now, node, health);
             self.check_watches(now);
+            self.update_isolation(now);
         }
         if self.is_report_due(now, is_mesh, previous_state, state) {
             self.trunks.trunks[index].reported_state = state;
@@ -295,8 +297,12 @@ impl Forwarder {
 
     pub(super) fn update_isolation(&mut self, now: LocalTime) {
         let (trunks, mesh) = (&self.trunks.trunks, self.trunks.get_mesh_indices());
+        // A silent peer may be the only ingress that another site uses, so that site is told early.
+        let is_usable = |trunk: &Trunk| {
+            trunk.is_directly_up() && trunk.detector.silence_condition < Condition::Silent
+        };
         let has_lost_mesh =
-            !mesh.is_empty() && !mesh.iter().any(|index| trunks[*index].is_directly_up());
+            !mesh.is_empty() && !mesh.iter().any(|index| is_usable(&trunks[*index]));
         let is_isolated = !trunks.is_empty() && !trunks.iter().any(|(_, trunk)| trunk.is_up());
         if std::mem::replace(&mut self.liveness.has_lost_mesh, has_lost_mesh) != has_lost_mesh {
             self.trunks.queue_heartbeats(now, |trunk| trunk.remote_site.is_some());

@@ -268,6 +268,8 @@ pub(crate) enum Transfer {
     MonitorPeer(NodeId),
     /// From the trunk worker, after each change and periodically.
     PeerHealth(NodeId, PeerHealth),
+    /// To the trunk worker: see `Heartbeat::has_shed_cover`.
+    CoverShed,
     /// From the trunk worker: this peer has covered a stall that began after the given time.
     StallCovered(NodeId, LocalTime),
     /// From the trunk worker, after each change and periodically: whether all trunks are down.

@@ -15,7 +15,7 @@ use super::load::LoadLevel;
 use super::partners::PartnerIndex;
 use super::scheduler::{Scheduler, TrafficClass};
 use super::session::{Listener, Pending};
-use crate::worker::{Condition, StoredFrame};
+use crate::worker::{Condition, StoredFrame, TRUNK_WORKER, Transfer};
 use crate::{Counter, DropReason};
 
 /// Covers the time until `Condition::Silent`.
@@ -63,6 +63,8 @@ fn remove_old_entries<T>(entries: &mut VecDeque<Entry<T>>, now: LocalTime) {
 #[derive(Default)]
 pub(super) struct CoverPolicy {
     shed_until: LocalTime,
+    /// The trunk worker has yet to learn of `shed_until`.
+    needs_report: bool,
 }
 
 impl CoverPolicy {
@@ -81,10 +83,15 @@ impl CoverPolicy {
         }
         let has_capacity = scheduler.get_load_level(now) == LoadLevel::Normal
             || now < listener.priority_speech_until && scheduler.permits_repair(now, listener);
-        if !has_capacity {
-            self.shed_until = now + MIN_FAILURE_SILENCE;
+        if !has_capacity && self.shed_until < now + MIN_FAILURE_SILENCE {
+            self.record_shedding(now);
         }
         has_capacity
+    }
+
+    /// Keeps `has_shed` true until the current stall has ended, or counts as a failure.
+    pub fn record_shedding(&mut self, now: LocalTime) {
+        (self.shed_until, self.needs_report) = (now + MIN_FAILURE_SILENCE * 2, true);
     }
 
     /// See `Heartbeat::has_shed_cover`.
@@ -94,6 +101,19 @@ impl CoverPolicy {
 }
 
 impl Forwarder {
+    #[inline]
+    pub(super) fn report_shed_cover(&mut self, now: LocalTime) {
+        if !std::mem::take(&mut self.cover_policy.needs_report) {
+            return;
+        }
+        if self.worker_index == TRUNK_WORKER {
+            self.trunks
+                .queue_heartbeats(now, |trunk| trunk.get_peer_condition() == Condition::Stalled);
+        } else {
+            self.transfers.push_back((TRUNK_WORKER, Transfer::CoverShed));
+        }
+    }
+
     /// Prepares to request the successor of `frame` from its talker, who has the session `index`, in
     /// case the talker's other relay fails to pass it on.
     pub(super) fn await_next_frame(

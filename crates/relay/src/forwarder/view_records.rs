@@ -148,6 +148,6 @@ impl Forwarder {
                 self.counters.count_error(result);
             }
         }
-        self.forward_monitor_requests(now);
+        self.notify_trunk_worker(now);
     }
 }

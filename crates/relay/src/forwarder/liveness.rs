@@ -84,6 +84,7 @@ impl Forwarder {
                 if self.scheduler.is_empty() { self.poll_timeout() } else { Some(previous) };
             let stall = now - due_at.unwrap_or(now).max(previous);
             self.scheduler.discount_stall(stall);
+            self.liveness.stalls.record_stall(now, stall);
             self.liveness.catch_up_until = now + stall.min(MAX_CATCH_UP_TIME);
         }
     }

@@ -28,20 +28,29 @@ pub(super) struct StallMonitor {
     /// The decayed sum of the stalls' costs at `stalled_at`.
     cost: Duration,
     stalled_at: LocalTime,
+    /// The end of the latest time in which the process did not run. An overload delays timers too.
+    resumed_at: Option<LocalTime>,
 }
 
 impl StallMonitor {
     pub fn record_timer_lateness(&mut self, now: LocalTime, lateness: Duration) {
         if lateness > TOLERATED_LATENESS {
             let cost = self.get_cost(now) + (lateness - TOLERATED_LATENESS).min(MAX_STALL_COST);
-            *self = Self { cost, stalled_at: now };
+            (self.cost, self.stalled_at) = (cost, now);
+        }
+    }
+
+    /// Records that the process had work, and did not run, for `stall` before `now`.
+    pub fn record_stall(&mut self, now: LocalTime, stall: Duration) {
+        if stall > TOLERATED_LATENESS {
+            self.resumed_at = Some(now);
         }
     }
 
     /// Returns whether the input that is answered at `now` may have waited for a stall.
     #[inline]
     pub fn has_just_resumed(&self, now: LocalTime) -> bool {
-        now < self.stalled_at + TOLERATED_LATENESS
+        self.resumed_at.is_some_and(|time| now < time + TOLERATED_LATENESS)
     }
 
     pub fn get_cost(&self, now: LocalTime) -> Duration {
@@ -62,7 +71,7 @@ impl StallMonitor {
     /// Returns the longest silence to announce to mesh peers. A short one costs datagrams and
     /// wake-ups, so only a relay that has stalled recently offers it.
     pub fn get_max_silence(&self, now: LocalTime) -> Duration {
-        if !self.cost.is_zero() && now - self.stalled_at < RECENT_STALL_DURATION {
+        if self.resumed_at.is_some_and(|time| now - time < RECENT_STALL_DURATION) {
             SHORT_MAX_SILENCE
         } else {
             MESH_FAST_INTERVAL
@@ -104,10 +113,10 @@ mod tests {
 
     #[test]
     fn a_stall_shortens_the_announced_silence_for_a_while() {
-        let (monitor, now) = record_stalls(20, 500);
+        let (mut monitor, now) = record_stalls(20, 500);
+        assert_eq!(monitor.get_max_silence(now), MESH_FAST_INTERVAL, "only timers were late");
+        monitor.record_stall(now, Duration::from_millis(20));
         assert_eq!(monitor.get_max_silence(now), SHORT_MAX_SILENCE);
         assert_eq!(monitor.get_max_silence(now + RECENT_STALL_DURATION), MESH_FAST_INTERVAL);
-        let (monitor, now) = record_stalls(4, 10);
-        assert_eq!(monitor.get_max_silence(now), MESH_FAST_INTERVAL);
     }
 }

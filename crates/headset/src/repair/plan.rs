@@ -18,7 +18,7 @@ const DOWNLINK_COLLISION_SHARE: f32 = 0.1;
 /// Any two streams share their datagrams if a frame may wait for over half a period.
 const FULL_HOLD: Duration = Duration::from_millis(11);
 /// The same for four streams. It leaves no time for repair.
-const MAX_HOLD: Duration = Duration::from_millis(18);
+const MAX_HOLD: Duration = RepairPolicy::MAX_TIMELY_HOLD;
 const MAX_NACK_COUNT: f32 = 4.0;
 /// Timer and scheduling jitter on both ends, which a faster link does not reduce.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
@@ -213,7 +213,8 @@ impl RepairPlan {
 
         let hold = if is_clear && !is_busy && !is_colliding {
             max_transit.saturating_sub(p90 + p50 * nack_count * 3 / 5).min(FULL_HOLD)
-        } else if is_fast && !is_lossy {
+        } else if is_fast && !is_lossy || frames_per_datagram > 1 && !transits.hold_offset.is_zero()
+        {
             (max_transit * 3 / 4).min(MAX_HOLD)
         } else {
             FULL_HOLD

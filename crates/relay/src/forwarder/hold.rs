@@ -25,6 +25,8 @@ pub(super) struct FrameTiming {
     ended_at: LocalTime,
     /// When the frame was due at this relay.
     due_at: LocalTime,
+    /// The same with the delay of the talker's microphone, which `next_due_at` also has.
+    sent_at: LocalTime,
     /// `None` for the last frame of a burst.
     next_due_at: Option<LocalTime>,
     /// The listener is behind a limited line, so frames share datagrams whatever it requests.
@@ -48,6 +50,7 @@ impl FrameTiming {
             class,
             ended_at,
             due_at,
+            sent_at: now.min(due_at + stamp.get_next_send_delay()),
             next_due_at,
             is_line_limited: false,
         }
@@ -112,10 +115,15 @@ impl HoldPlanner {
         self.record_frame(now, frame);
         let is_batched = !batch_delay.is_zero()
             && (frame.class < SpeechClass::SafetyCritical || frame.is_line_limited);
+        let hold = Duration::from_millis(self.hold_millis.into());
         let max_hold = match frame.deadline {
             _ if frame.is_line_limited => batch_delay + FRAME_DURATION / 2,
-            _ if is_batched => batch_delay + ARRIVAL_MARGIN * 2,
-            Deadline::OnSite => Duration::from_millis(self.hold_millis.into()),
+            _ if is_batched => {
+                batch_delay
+                    + ARRIVAL_MARGIN * 2
+                    + hold.saturating_sub(RepairPolicy::MAX_TIMELY_HOLD)
+            }
+            Deadline::OnSite => hold,
             // Long enough for the next frame of the same stream.
             Deadline::CrossSite => FRAME_DURATION + ARRIVAL_MARGIN * 3,
         };
@@ -146,7 +154,7 @@ impl HoldPlanner {
 
     /// A datagram that leaves before the longest pause between streams delays its frames least.
     fn precedes_longest_pause(&self, frame: &FrameTiming) -> bool {
-        let pause = self.due_times[0].0 - frame.due_at;
+        let pause = self.due_times[0].0 - frame.sent_at;
         self.due_times.windows(2).all(|pair| pair[1].0 - pair[0].0 + ARRIVAL_MARGIN < pause)
     }
 }
@@ -170,6 +178,7 @@ mod tests {
                 class: SpeechClass::Ordinary,
                 ended_at: now,
                 due_at: now,
+                sent_at: now,
                 next_due_at: Some(now + FRAME_DURATION),
                 is_line_limited: false,
             };
@@ -203,6 +212,7 @@ mod tests {
                 class: SpeechClass::Ordinary,
                 ended_at: LocalTime::MIN_START,
                 due_at: now,
+                sent_at: now,
                 next_due_at: Some(now + FRAME_DURATION),
                 is_line_limited: false,
             };

@@ -164,3 +164,15 @@ bypasses the plugin. Software volumes are therefore read from the device's own c
 
 A sound server reports some volumes twice: a stream's includes the sink's with `flat-volumes`, and a filter shows that of its master, or of its own stream.
 `pulse/gain.rs` counts each once. The server hides the flag for shared volumes, but such a filter's stream is not writable.
+
+## A process for each ALSA stream
+
+A plugin that blocked leaked two threads at each reopening, more than once a second if it blocked every time.
+
+| Option | Decision |
+| --- | --- |
+| Interrupt the thread with a signal | Not built: that does not end a wait for a mutex, as in the PulseAudio plugin's deadlock |
+| Reopen only while few streams are blocked | Not built: after those, the earpiece stays lost until a restart |
+| Hold the stream in a child process, which exits when its callbacks stop | Chosen. It also frees the device, and bounds an `open` that blocks |
+
+A socket replaces the rings, so the callback makes up to three non-blocking system calls, and a microphone wakes the engine for each period, not only for each frame.

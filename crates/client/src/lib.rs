@@ -20,7 +20,7 @@ pub use button_binding::{ButtonBinding, ParseBindingError};
 pub use command::{Command, ParseCommandError};
 pub use enrolment::enrol_headset;
 pub use options::Options;
-pub use sound::{DeviceSummary, WavReader, list_devices};
+pub use sound::{DeviceSummary, StreamArguments, WavReader, list_devices, run_stream_process};
 
 use context::Context;
 use engine_loop::EngineLoop;

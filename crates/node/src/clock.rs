@@ -25,11 +25,17 @@ impl Clock {
     }
 
     pub fn now(&self) -> LocalTime {
-        self.start_time + read_uptime().saturating_sub(self.start_uptime)
+        self.convert_uptime(read_uptime())
+    }
+
+    /// Converts a result of `read_uptime`, which may be another process's.
+    pub fn convert_uptime(&self, uptime: Duration) -> LocalTime {
+        self.start_time + uptime.saturating_sub(self.start_uptime)
     }
 }
 
-fn read_uptime() -> Duration {
+/// Returns the time since the boot, with suspensions.
+pub fn read_uptime() -> Duration {
     ClockId::CLOCK_BOOTTIME.now().expect("Linux has CLOCK_BOOTTIME").into()
 }
 

@@ -17,7 +17,7 @@ pub mod side_output;
 pub mod udp;
 pub mod waker;
 
-pub use clock::Clock;
+pub use clock::{Clock, read_uptime};
 pub use config::NodeConfig;
 pub use control_api::{HttpsControlApi, build_client_config};
 pub use disk::Disk;

@@ -25,6 +25,9 @@ enum Command {
     Ctl(Box<commands::ctl::Arguments>),
     #[cfg(feature = "sound")]
     Headset(Box<commands::headset::Arguments>),
+    #[cfg(feature = "sound")]
+    #[command(hide = true)]
+    AlsaStream(quayvox_client::StreamArguments),
     #[cfg(feature = "testing")]
     Loadtest(Box<commands::loadtest::Arguments>),
     #[cfg(feature = "testing")]
@@ -37,8 +40,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    let command = Command::parse();
+    // Its parent is a headset, whose supervisor is not its own.
+    #[cfg(feature = "sound")]
+    if let Command::AlsaStream(arguments) = command {
+        quayvox_client::run_stream_process(arguments);
+    }
     quayvox_cluster::process::exit_with_supervisor();
-    let result = match Command::parse() {
+    let result = match command {
         Command::Dev(arguments) => commands::dev::run_command(*arguments),
         Command::Init(arguments) => commands::init::run_command(*arguments),
         Command::Control(arguments) => commands::control::run_command(*arguments),
@@ -47,6 +56,8 @@ fn main() -> ExitCode {
         Command::Ctl(arguments) => commands::ctl::run_command(*arguments),
         #[cfg(feature = "sound")]
         Command::Headset(arguments) => commands::headset::run_command(*arguments),
+        #[cfg(feature = "sound")]
+        Command::AlsaStream(_) => unreachable!("run_stream_process does not return"),
         #[cfg(feature = "testing")]
         Command::Loadtest(arguments) => commands::loadtest::run_command(*arguments),
         #[cfg(feature = "testing")]

@@ -60,12 +60,6 @@ impl RateConverter {
         })
     }
 
-    /// Returns a number of input samples below which the output is shorter than `output_length`.
-    pub fn get_min_input_length(&self, output_length: usize) -> usize {
-        let chunk_length = self.resampler.as_ref().map_or(0, Resampler::input_frames_next);
-        self.get_input_length(output_length).saturating_sub(2 * chunk_length)
-    }
-
     /// Returns the output that `samples` completes. Less than 0.5 ms of input stays buffered.
     pub fn convert_samples<'a>(&'a mut self, samples: &'a [f32]) -> &'a [f32] {
         let Some(resampler) = &mut self.resampler else { return samples };

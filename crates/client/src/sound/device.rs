@@ -38,7 +38,7 @@ pub struct DeviceOptions {
     pub sample_rate: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Direction {
     Input,
     Output,

@@ -19,6 +19,7 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::str::FromStr;
 
+pub use alsa::{StreamArguments, run_stream_process};
 pub use device::{DeviceOptions, DeviceSummary};
 pub use stream::{CapturedBlock, Sink, Source};
 pub use wav::WavReader;

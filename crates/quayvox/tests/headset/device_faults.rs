@@ -192,8 +192,7 @@ fn an_earpiece_that_is_muted_in_the_alsa_mixer_sounds_both_alarms() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
-fn an_alsa_plugin_that_blocks_leaks_no_threads() {
+fn an_alsa_plugin_that_blocks_leaks_no_threads_or_processes() {
     let (cluster, [anna]) = start_crew(1, ["anna"]);
     // The plugin's writes block once this FIFO is full.
     let [fifo_path, config_path] = ["fifo", "alsa.conf"].map(|name| cluster.get_path(name));
@@ -205,12 +204,18 @@ fn an_alsa_plugin_that_blocks_leaks_no_threads() {
     std::fs::write(&config_path, config).unwrap();
     let mut command = HeadsetProcess::create_command(&anna, "none", "--output blocked");
     let mut headset = HeadsetProcess::spawn(command.env("ALSA_CONFIG_PATH", config_path));
-    let task_path = format!("/proc/{}/task", headset.child.0.id());
+    let pid = headset.child.0.id();
     let counts = [(); 6].map(|()| {
         headset.wait_for_event(json!({"event": "device_restored"}));
-        std::fs::read_dir(&task_path).unwrap().count()
+        list_task_paths(pid).len()
     });
-    assert!(counts[5] <= counts[0] + 2, "known issue: the thread counts are {counts:?}");
+    assert!(counts[5] <= counts[0] + 2, "the thread counts are {counts:?}");
+    let paths = list_task_paths(pid);
+    headset.child.stop_with_signal(libc::SIGKILL);
+    let is_running = |path: &std::path::PathBuf| {
+        std::fs::read_to_string(path.join("stat")).is_ok_and(|stat| !stat.contains(") Z "))
+    };
+    wait_until("the stream's process has ended too", || !paths.iter().any(is_running));
 }
 
 /// Runs each step's `pactl` command on `server`, and checks whether the earpiece `filter` is lost then.

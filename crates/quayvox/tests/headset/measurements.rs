@@ -87,11 +87,11 @@ fn speech_survives_the_reference_link_and_a_sound_server() {
     assert!(correlate_with_speech(&read_wav(output_path)) > 0.9);
 }
 
-/// Returns the CPU seconds and the scheduled time slices of all threads.
+/// Returns the CPU seconds and the scheduled time slices of all threads, with child processes.
 fn read_scheduler_totals(pid: u32) -> [f64; 2] {
     let mut totals = [0.0; 2];
-    for entry in fs::read_dir(format!("/proc/{pid}/task")).unwrap() {
-        let text = fs::read_to_string(entry.unwrap().path().join("schedstat")).unwrap();
+    for path in list_task_paths(pid) {
+        let text = fs::read_to_string(path.join("schedstat")).unwrap();
         let fields: Vec<f64> =
             text.split_whitespace().map(|field| field.parse().unwrap()).collect();
         totals = [totals[0] + fields[0] / 1e9, totals[1] + fields[2]];

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use super::supervisor::{Connection, ConnectionUpdates};
 
-pub(super) struct AlsaDevice<Ring> {
-    updates: ConnectionUpdates<Ring>,
-    pub connection: Option<Connection<Ring>>,
+pub(super) struct AlsaDevice {
+    updates: ConnectionUpdates,
+    pub connection: Option<Connection>,
     /// Stays set until a reopened stream reports a callback.
     pub is_lost: bool,
 }
 
-impl<Ring> AlsaDevice<Ring> {
-    pub fn new(updates: ConnectionUpdates<Ring>) -> Self {
+impl AlsaDevice {
+    pub fn new(updates: ConnectionUpdates) -> Self {
         Self { updates, connection: None, is_lost: false }
     }
 

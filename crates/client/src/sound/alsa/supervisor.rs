@@ -1,116 +1,122 @@
-//! Opens a device on its own thread, and opens it again whenever its callbacks stop.
+//! Starts the process of a device's stream, and starts it again whenever it exits.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::io::{BufRead, BufReader};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixDatagram;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
 use std::thread;
-use std::time::Duration;
 
-use cpal::traits::StreamTrait;
-use cpal::{Device, FromSample, SampleFormat, SizedSample, Stream, StreamConfig};
+use anyhow::{Context as _, anyhow};
 use crossbeam_channel::{Receiver, Sender};
 use quayvox_audio::SAMPLE_RATE;
 use quayvox_client_core::DeviceClock;
-use rtrb::{Consumer, RingBuffer};
+use quayvox_node::Clock;
+use quayvox_protocol::time::LocalTime;
 
-use super::callback::{Callback, CallbackReport};
-use super::mixer::{MixerState, spawn_mixer_monitor};
-use super::selection::{Selection, select_device};
+use super::report::{CallbackReport, get_max_datagram_size};
+use super::stream_process::{OpenResult, StreamFormat};
 use crate::context::Context;
 use crate::notice::Notice;
 use crate::sound::converter::RateConverter;
-use crate::sound::device::{DeviceOptions, Direction, REOPEN_INTERVAL, START_TIMEOUT};
-use crate::sound::stream::STALL_TIMEOUT;
+use crate::sound::device::{DeviceOptions, Direction, REOPEN_INTERVAL};
 
-const REPORT_CAPACITY: usize = 256;
+/// The engine thread's end of a stream process's socket. It never blocks.
+pub(super) struct StreamSocket {
+    pub socket: UnixDatagram,
+    buffer: Vec<u8>,
+    clock: Clock,
+}
 
-/// The engine thread's end of the sample ring of one direction.
-pub(super) trait RingEnd: Sized + Send + 'static {
-    const DIRECTION: Direction;
-
-    fn build_stream<T>(
-        device: &Device,
-        config: StreamConfig,
-        callback: Callback,
-    ) -> Result<(Stream, Self), cpal::Error>
-    where
-        T: SizedSample + FromSample<f32>,
-        f32: FromSample<T>;
+impl StreamSocket {
+    /// Returns a callback's time, its report, and a microphone's encoded samples.
+    pub fn receive_report(&mut self) -> Option<(LocalTime, CallbackReport, &[u8])> {
+        let size = self.socket.recv(&mut self.buffer).ok()?;
+        let (report, bytes) = CallbackReport::decode(&self.buffer[..size])?;
+        Some((self.clock.convert_uptime(report.uptime), report, bytes))
+    }
 }
 
 /// The engine thread's end of an open stream.
-pub(super) struct Connection<Ring> {
-    pub ring: Ring,
-    pub reports: Consumer<CallbackReport>,
+pub(super) struct Connection {
+    pub stream: StreamSocket,
     pub clock: DeviceClock,
     pub converter: RateConverter,
-    /// The number of samples that the engine thread has moved through the ring.
+    /// The number of samples that the engine thread has sent to an output.
     pub position: u64,
-    /// Shared with `Callback::wake_position`.
-    pub wake_position: Arc<AtomicU64>,
-    pub mixer: Arc<MixerState>,
+}
+
+impl Connection {
+    pub fn new(
+        socket: UnixDatagram,
+        (direction, sample_rate): (Direction, u32),
+        clock: Clock,
+    ) -> anyhow::Result<Self> {
+        socket.set_nonblocking(true)?;
+        let buffer = vec![0; get_max_datagram_size(sample_rate)];
+        let converter = match direction {
+            Direction::Input => RateConverter::new(sample_rate, SAMPLE_RATE)?,
+            Direction::Output => RateConverter::new(SAMPLE_RATE, sample_rate)?,
+        };
+        let stream = StreamSocket { socket, buffer, clock };
+        Ok(Self { stream, clock: DeviceClock::new(sample_rate), converter, position: 0 })
+    }
 }
 
 /// Yields a connection each time that the device opens, and `None` each time that it is lost.
-pub(super) type ConnectionUpdates<Ring> = Receiver<Option<Connection<Ring>>>;
+pub(super) type ConnectionUpdates = Receiver<Option<Connection>>;
 
 /// Fails if the device cannot be opened now.
-pub(super) fn spawn_supervisor<Ring: RingEnd>(
+pub(super) fn spawn_supervisor(
     name: &str,
+    direction: Direction,
     options: DeviceOptions,
     context: &Context,
-) -> anyhow::Result<ConnectionUpdates<Ring>> {
+) -> anyhow::Result<ConnectionUpdates> {
     let (updates, update_receiver) = crossbeam_channel::bounded(2);
     let (result_sender, result_receiver) = crossbeam_channel::bounded(1);
-    let supervisor = Supervisor {
-        name: name.into(),
-        options,
-        context: context.clone(),
-        updates,
-        has_run: Arc::default(),
-    };
+    let supervisor =
+        Supervisor { name: name.into(), direction, options, context: context.clone(), updates };
     thread::spawn(move || match supervisor.open_stream() {
-        Ok(stream) => result_sender.send(Ok(())).map(|()| supervisor.supervise_stream(stream)),
+        Ok(process) => result_sender.send(Ok(())).map(|()| supervisor.supervise_stream(process)),
         Err(error) => result_sender.send(Err(error)),
     });
     result_receiver
         .recv()?
         .map(|()| update_receiver)
-        .map_err(|error| Ring::DIRECTION.explain_open_error(name, &error))
+        .map_err(|error| direction.explain_open_error(name, &error))
 }
 
-/// Stops the callback thread from spinning on a failed device until the supervisor closes it.
-pub(super) fn handle_stream_error(error: cpal::Error) {
-    if error.kind() != cpal::ErrorKind::Xrun {
-        thread::sleep(Duration::from_millis(10));
+/// Killed and reaped on drop.
+struct StreamProcess(Child);
+
+impl Drop for StreamProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
     }
 }
 
-struct Supervisor<Ring> {
+struct Supervisor {
     name: String,
+    direction: Direction,
     options: DeviceOptions,
     context: Context,
-    updates: Sender<Option<Connection<Ring>>>,
-    has_run: Arc<AtomicBool>,
+    updates: Sender<Option<Connection>>,
 }
 
-impl<Ring: RingEnd> Supervisor<Ring> {
-    fn supervise_stream(&self, mut stream: Stream) {
-        let role = Ring::DIRECTION.as_str();
+impl Supervisor {
+    fn supervise_stream(&self, mut process: StreamProcess) {
+        let role = self.direction.as_str();
         loop {
-            let wait_count = START_TIMEOUT.as_millis() / STALL_TIMEOUT.as_millis();
-            if (0..wait_count).any(|_| self.wait_for_callback()) {
-                while self.wait_for_callback() {}
-            }
+            let _exit_status = process.0.wait();
             if self.updates.send(None).is_err() {
                 return;
             }
             self.context.publish_notice(Notice::DeviceLost { role, device: self.name.clone() });
-            // Closing joins the callback thread, which ALSA's PulseAudio plugin can deadlock when
-            // its server dies.
-            thread::spawn(move || drop(stream));
-            stream = loop {
+            process = loop {
                 match self.open_stream() {
-                    Ok(stream) => break stream,
+                    Ok(process) => break process,
                     Err(_) => thread::sleep(REOPEN_INTERVAL),
                 }
             };
@@ -118,61 +124,40 @@ impl<Ring: RingEnd> Supervisor<Ring> {
         }
     }
 
-    fn wait_for_callback(&self) -> bool {
-        thread::sleep(STALL_TIMEOUT);
-        self.has_run.swap(false, Ordering::Relaxed)
-    }
-
-    fn open_stream(&self) -> anyhow::Result<Stream> {
-        // Keeps this thread's ALSA diagnostics off standard error, where they would garble the screen.
-        let _diagnostics = alsa::Output::local_error_handler();
-        let selection = select_device(&self.name, Ring::DIRECTION, self.options)?;
-        let Selection { ref device, config, sample_format, .. } = selection;
-        let converter = match Ring::DIRECTION {
-            Direction::Input => RateConverter::new(config.sample_rate, SAMPLE_RATE)?,
-            Direction::Output => RateConverter::new(SAMPLE_RATE, config.sample_rate)?,
-        };
-        let mixer = spawn_mixer_monitor(&selection, Ring::DIRECTION);
-        let (report_producer, reports) = RingBuffer::new(REPORT_CAPACITY);
-        let wake_position = Arc::<AtomicU64>::default();
-        let callback = Callback {
-            clock: self.context.clock,
-            waker: self.context.waker.clone(),
-            wake_position: wake_position.clone(),
-            downmixer: Default::default(),
-            channel_count: config.channels.into(),
-            position: 0,
-            last_output_time: None,
-            reports: report_producer,
-            has_run: self.has_run.clone(),
-            mixer: mixer.clone(),
-        };
-        let (stream, ring) = match sample_format {
-            SampleFormat::I16 => Ring::build_stream::<i16>(device, config, callback)?,
-            SampleFormat::I32 => Ring::build_stream::<i32>(device, config, callback)?,
-            _ => Ring::build_stream::<f32>(device, config, callback)?,
-        };
-        stream.play()?;
-        let period_ms = selection.get_period().as_millis();
-        if period_ms > 2 * u128::from(self.options.period_ms) {
+    fn open_stream(&self) -> anyhow::Result<StreamProcess> {
+        let (socket, child_socket) = UnixDatagram::pair()?;
+        let DeviceOptions { period_ms, sample_rate } = self.options;
+        // This path names the running program even after an upgrade has replaced its file.
+        let child = Command::new("/proc/self/exe")
+            .arg0("quayvox")
+            .args(["alsa-stream", &format!("--period-ms={period_ms}")])
+            .args([&format!("--sample-rate={sample_rate}"), "--", self.direction.as_str()])
+            .arg(&self.name)
+            .stdin(OwnedFd::from(child_socket))
+            .stdout(Stdio::piped())
+            // ALSA's diagnostics would garble the screen.
+            .stderr(Stdio::null())
+            .spawn();
+        let mut process = StreamProcess(child.context("cannot start its process")?);
+        let output = BufReader::new(process.0.stdout.take().expect("standard output is piped"));
+        // A plugin may print lines of its own.
+        let mut lines = output.lines().map_while(Result::ok);
+        let result = lines.find_map(|line| serde_json::from_str::<OpenResult>(&line).ok());
+        let StreamFormat { sample_rate, period } =
+            result.context("its process has crashed")?.map_err(|message| anyhow!(message))?;
+        if period.as_millis() > 2 * u128::from(period_ms) {
             let message = format!(
-                "the {} device {:?} has a period of {period_ms} ms, so speech may be late; stop other programs that use its card",
-                Ring::DIRECTION.as_str(),
-                self.name
+                "the {} device {:?} has a period of {} ms, so speech may be late; stop other programs that use its card",
+                self.direction.as_str(),
+                self.name,
+                period.as_millis()
             );
             self.context.publish_notice(Notice::Log { message });
         }
-        let clock = DeviceClock::new(config.sample_rate);
+        let connection =
+            Connection::new(socket, (self.direction, sample_rate), self.context.clock)?;
         // If the engine thread has ended, the next update ends this thread.
-        let _ = self.updates.send(Some(Connection {
-            ring,
-            reports,
-            clock,
-            converter,
-            position: 0,
-            wake_position,
-            mixer,
-        }));
-        Ok(stream)
+        let _ = self.updates.send(Some(connection));
+        Ok(process)
     }
 }

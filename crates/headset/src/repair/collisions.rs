@@ -10,6 +10,8 @@ use super::plan::estimate_collision_loss;
 
 /// The uplink loss, beyond that of the downlink, that shows collisions.
 const MIN_EXCESS_LOSS: f32 = 0.05;
+/// The excess that outages cause, because a talker answers many NACKs during each one.
+const FADE_EXCESS_LOSS: f32 = 0.15;
 /// Over four standard deviations of one datagram's loss at 5%, because each report repeats the test.
 const SAMPLE_ERROR: f32 = 1.0;
 const MIN_SAMPLE_COUNT: f32 = 15.0;
@@ -25,6 +27,8 @@ pub(super) struct CollisionDetector {
     /// Of the uplink and the downlink.
     losses: [LossEstimator; 2],
     detected_at: LocalTime,
+    /// See `FadeDetector`.
+    pub has_fades: bool,
 }
 
 impl CollisionDetector {
@@ -48,6 +52,7 @@ impl CollisionDetector {
 
     fn estimate_excess_loss(&self) -> f32 {
         estimate_collision_loss(self.losses[0].get_ratio(), self.estimate_downlink_loss())
+            - FADE_EXCESS_LOSS * f32::from(self.has_fades)
     }
 
     pub(super) fn is_loss_symmetric(&self) -> bool {

@@ -5,6 +5,7 @@ mod budget;
 mod collisions;
 mod congestion;
 mod delay_step;
+mod fades;
 mod hidden_peers;
 mod outages;
 mod plan;
@@ -27,6 +28,7 @@ use budget::Budget;
 use collisions::CollisionDetector;
 use congestion::{Congestion, CongestionDetector};
 use delay_step::DelayStepDetector;
+use fades::FadeDetector;
 use hidden_peers::HiddenPeerDetector;
 use outages::OutageDetector;
 use transit_budget::MissEstimator;
@@ -57,6 +59,7 @@ pub(crate) struct RepairController {
     pub delay_step: DelayStepDetector,
     pub outages: OutageDetector,
     pub misses: MissEstimator,
+    pub fades: FadeDetector,
     budget: Budget,
     plan: RepairPlan,
     /// The time at each level since `take_congestion_percents`, up to `planned_at`.
@@ -79,6 +82,7 @@ impl RepairController {
             delay_step: DelayStepDetector::default(),
             outages: OutageDetector::default(),
             misses: MissEstimator::default(),
+            fades: FadeDetector::default(),
             budget: Budget::default(),
             level_durations: Default::default(),
             planned_at: None,
@@ -103,6 +107,7 @@ impl RepairController {
         counts: [DatagramCounts; 2],
         link: &LinkEstimator,
     ) {
+        self.collisions.has_fades = self.fades.has_fades(now);
         self.collisions.record_counts(now, counts);
         if !link.has_recent_long_queue(now) {
             // A pong also reports a late datagram as lost.

@@ -43,6 +43,10 @@ The first version kept the deadline whenever 14 ms were left. That cut the first
 A listener that gives up the deadline now allows the usual 25 ms, not 18. That is why more plays than before, and devices of 25 ms or more cost no extra
 datagrams. The cost: 16 headsets in a lossy cell are 52% on time with slow devices while the contention of their start is remembered, and 99.6% to 99.9% after 70 s.
 
+A relay counted its holds from a frame's end. Behind microphones of 21 ms it therefore held almost nothing: `cell-dispatch` took 0.83 datagrams per pair instead of 0.71,
+and 5.7% of its frames were partial. A listener that has given up the deadline now requests a hold that is longer by its own microphone's delay: 0.68, and 0.08%.
+With 10 ms in each device, that full cell still has 6% partial frames, and plays 99.2%.
+
 ## CELT
 
 The first byte of an Opus payload names its layer, so a listener takes the lookahead from each frame, and nothing is negotiated. A released listener decodes it too, and plays it
@@ -67,8 +71,9 @@ The first byte of an Opus payload names its layer, so a listener takes the looka
 | Twice the request budget | 0.03 to 0.07 | It [collapses cells](little-slack.md) |
 | Not counting lost repairs as uplink loss | 0.16 | Weak hidden talkers fell from 79% to 67% on time |
 
-The last row is the next gain: the answers that an outage loses make the uplink look worse than the downlink, so about a tenth of the time a headset
-believes in collisions, and stops its copies and NACKs. It needs evidence that tells an outage from a hidden talker, such as runs of lost downlink datagrams.
+The answers that an outage loses make the uplink look worse than the downlink, so about a tenth of the time a headset believed in collisions, and stopped its
+copies and NACKs. Hidden talkers lose runs only on the uplink. So after two runs of four lost downlink datagrams within a minute, collisions now need 15 points more excess loss.
+That gained 0.21 points on 400 headsets with dispatch channels (93.75% to 93.96%). Holding no frame at the relay would add 0.04 for 0.24 datagrams per pair, and is not done.
 
 ## The timely part of a late frame
 

@@ -73,6 +73,7 @@ acceptance-audio: .venv/acceptance.installed
 	@tools/install-packages.sh asterisk-core-sounds-en lincity-ng-data scratch \
 		$(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-g722)
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_intelligibility.py
+	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_outage_speech.py
 
 acceptance-console:
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/console_benchmark.py shift-change

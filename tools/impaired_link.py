@@ -48,9 +48,21 @@ def open_tun_device(name: str, address: str) -> int:
     return descriptor
 
 
-def draw_delays_s(rng: random.Random) -> Iterator[float]:
+def generate_losses(rng: random.Random, outage_ms: float) -> Iterator[bool]:
+    """Yields whether a packet is lost now, in outages of a mean `outage_ms` unless that is 0."""
+    loss_share = LINK["loss_percent"] / 100
+    is_down, state_end_s = True, time.monotonic()
+    while True:
+        while outage_ms and state_end_s <= time.monotonic():
+            is_down = not is_down
+            mean_ms = outage_ms if is_down else outage_ms * (1 - loss_share) / loss_share
+            state_end_s += rng.expovariate(1000 / mean_ms)
+        yield is_down if outage_ms else rng.random() < loss_share
+
+
+def draw_delays_s(rng: random.Random, losses: Iterator[bool]) -> Iterator[float]:
     """Yields the delay of each delivered copy of one packet."""
-    if rng.uniform(0, 100) < LINK["loss_percent"]:
+    if next(losses):
         return
     sigma = math.log(LINK["delay_p99_ms"] / LINK["delay_median_ms"]) / NORMAL_P99
     for _ in range(1 + (rng.uniform(0, 100) < LINK["duplicate_percent"])):
@@ -59,23 +71,24 @@ def draw_delays_s(rng: random.Random) -> Iterator[float]:
         yield (delay_ms + is_late * rng.uniform(*LINK["late_extra_ms"])) / 1000
 
 
-def forward_packets(devices: list[int], seed: int) -> None:
+def forward_packets(devices: list[int], seed: int, outage_ms: float) -> None:
     """Impairs only UDP, so that the console loads quickly."""
     rng = random.Random(seed)
+    losses = {device: generate_losses(random.Random(rng.random()), outage_ms) for device in devices}
     queue: list[tuple[float, int, bytes]] = []
     while True:
         timeout_s = max(0, queue[0][0] - time.monotonic()) if queue else None
         for source in select.select(devices, [], [], timeout_s)[0]:
             packet, destination = os.read(source, 2048), sum(devices) - source
             is_udp = packet[IP_PROTOCOL_OFFSET] == socket.IPPROTO_UDP
-            for delay_s in draw_delays_s(rng) if is_udp else [0.0]:
+            for delay_s in draw_delays_s(rng, losses[source]) if is_udp else [0.0]:
                 heapq.heappush(queue, (time.monotonic() + delay_s, destination, packet))
         while queue and queue[0][0] <= time.monotonic():
             os.write(*heapq.heappop(queue)[1:])
 
 
 @contextmanager
-def run_impaired_link(index: int) -> Iterator[list[str]]:
+def run_impaired_link(index: int, outage_ms: float = 0, seed: int = 0) -> Iterator[list[str]]:
     """Yields a command prefix. Behind it, 127.0.0.1 is the caller's, at the far end of the link."""
 
     def create_client_namespace() -> tuple[int, int]:
@@ -88,7 +101,7 @@ def run_impaired_link(index: int) -> Iterator[list[str]]:
         client_device, namespace = executor.submit(create_client_namespace).result()
     devices = [client_device, open_tun_device(f"wifi{index}", f"10.0.{index}.1")]
     forwarder = multiprocessing.get_context("fork").Process(
-        target=forward_packets, args=(devices, index)
+        target=forward_packets, args=(devices, 256 * seed + index, outage_ms)
     )
     forwarder.start()
     try:

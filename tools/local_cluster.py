@@ -109,13 +109,18 @@ class Cluster:
 
     @contextmanager
     def run_headset(
-        self, user: str, enrolment_token: str = "", microphone: Path | str = "none"
+        self,
+        user: str,
+        enrolment_token: str = "",
+        microphone: Path | str = "none",
+        prefix: Sequence[str] = (),
     ) -> Iterator[Headset]:
-        """Enrols and starts a headset, and waits until it has connected."""
+        """Enrols a headset, starts it behind `prefix`, and waits until it has connected."""
         token = enrolment_token or self.run_ctl("user", "enrol", user)["token"]
         credentials = f"--credentials={self.directory / user}.json"
         subprocess.check_output([QUAYVOX, "headset", "enrol", token, credentials])
-        command = [QUAYVOX, "headset", credentials, f"--input={microphone}", "--output=-"]
+        devices = [f"--input={microphone}", "--output=-"]
+        command = [*prefix, QUAYVOX, "headset", credentials, *devices]
         event_path = self.directory / f"{user}.events"
         with (
             event_path.open("w") as events,

@@ -207,7 +207,7 @@ SUITES = {
     "relay-faults": Suite(FAILOVER_TARGETS, seed_count=5),
     "dispatch-failover": Suite(FAILOVER_TARGETS),
     "slow-relay": Suite([*limit_on_time(99, "worst_site"), limit_gap("max", 500)]),
-    "drain-crash": Suite([limit_field("silence_ms.max", "at most", 700)]),
+    "drain-crash": Suite([limit_field("silence_ms.max", "at most", 200)]),
     "sweep+network.wifi.delay_median_ms=5+network.wifi.delay_p99_ms=40": Suite(
         limit_on_time(99, "all")
     ),

@@ -136,6 +136,11 @@ fn convert_status(status: &RelayStatus) -> impl Iterator<Item = Metric> {
         ("relay_disk_failing", "1 while writes fail", status.is_disk_failing.into()),
         ("relay_sessions", "Connected headsets", status.session_count as u64),
         (
+            "relay_dormant_sessions",
+            "Headsets that could fail over to this relay",
+            status.dormant_session_count as u64,
+        ),
+        (
             "relay_primary_listeners",
             "Headsets with this primary",
             status.primary_listener_count as u64,

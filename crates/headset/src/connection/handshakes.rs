@@ -23,6 +23,8 @@ const DRAINING_RETRY_DELAY: Duration = Duration::from_secs(3);
 const NOT_ENROLLED_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// For a relay that has too many sessions, or runs release 0.2.1.
 const DORMANT_RETRY_DELAY: Duration = Duration::from_secs(120);
+/// Between two attempts at a dormant session with one relay.
+const MIN_DORMANT_INTERVAL: Duration = Duration::from_secs(10);
 /// After a relay's refusal, a failover or a fallback has this long to find another.
 const ALTERNATIVE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A relay that refuses a starting headset may not have its enrolment yet. For this long after the
@@ -45,7 +47,11 @@ impl Connections {
             return;
         };
         let attempt = Attempt { started_at: now, mode, handshake: None };
-        self.relays.edit_relay(node).attempt = Some(attempt.into());
+        let relay = self.relays.edit_relay(node);
+        (relay.attempt, relay.has_failed) = (Some(attempt.into()), true);
+        if mode == SessionMode::Dormant {
+            relay.dormant_retry_at = now + MIN_DORMANT_INTERVAL;
+        }
         outputs
             .commands
             .push_back(TransportCommand::Connect { peer: Identity::Relay(node), address });
@@ -147,7 +153,7 @@ impl Connections {
             return;
         };
         self.close_sessions(outputs, |session| session.node == node);
-        self.relays.record_attachment();
+        self.relays.record_attachment(node);
         let excess = (now - started_at).saturating_sub(ATTACH_DURATION);
         self.rests_until = now + excess.mul_f32(REST_FACTOR * self.rng.random_range(0.2..1.0));
         self.next_timeout = now;

@@ -47,10 +47,12 @@ pub(super) struct Attempt {
 pub(super) struct Relay {
     pub attempt: Option<Box<Attempt>>,
     pub retry_at: LocalTime,
-    /// It has declined a dormant session, and is asked for none until this time.
+    /// It is asked for no dormant session until this time.
     pub dormant_retry_at: LocalTime,
     /// The first refusal since the headset last had a relay that answered.
     pub refused_at: Option<LocalTime>,
+    /// Its latest attempt has not attached, so the other relays take their turns first.
+    pub has_failed: bool,
     pub probed_at: LocalTime,
     unanswered_count: u32,
     /// When the latest answered probe was sent, and its round trip.
@@ -199,7 +201,8 @@ impl RelayTable {
         self.timely_reply_count = 0;
     }
 
-    pub fn record_attachment(&mut self) {
+    pub fn record_attachment(&mut self, node: NodeId) {
+        self.edit_relay(node).has_failed = false;
         (self.timeout_count, self.backoff_until) = Default::default();
     }
 

@@ -144,6 +144,10 @@ impl Connections {
                 if session.is_discovery && session.path.is_silent(now) {
                     self.sites.queue_next_discovery(session.node);
                 }
+                // It may be slow or isolated, and must not be activated again at once to rebalance.
+                let retry_at = &mut self.relays.edit_relay(session.node).retry_at;
+                *retry_at =
+                    (*retry_at).max(now + CLOSE_DELAY * 4 * (!session.path.is_silent(now)).into());
                 session.is_dormant = true;
                 session.path.announce_change(now);
             }

@@ -2,7 +2,7 @@
 
 use quayvox_headset::{Cue, Event};
 use quayvox_routing::Operation;
-use quayvox_routing::operation::{RevokeHeadset, UpdateUser};
+use quayvox_routing::operation::{RevokeHeadset, SetNodeRoom, UpdateNode, UpdateUser};
 
 use crate::testbed::*;
 
@@ -222,4 +222,63 @@ fn an_outage_of_20_s_needs_no_handshake() {
     testbed.advance_millis(300);
     testbed.send_burst(500);
     assert_eq!(testbed.count_missed_frames(ON_SITE_DEADLINE), 0);
+}
+
+#[test]
+fn a_dormant_session_needs_a_new_handshake_after_an_hour() {
+    let mut testbed = start_settled(1, 2);
+    testbed.step_duration = std::time::Duration::from_millis(20);
+    testbed.advance_millis(3_580_000);
+    assert_eq!(count_sessions(&testbed), (2, 1));
+    // No handshake can complete, as with an expired certificate.
+    testbed.clients[0].receives_messages = false;
+    testbed.advance_millis(30_000);
+    assert_eq!(count_sessions(&testbed), (2, 0));
+}
+
+#[test]
+fn a_lost_relay_is_replaced_from_its_own_room() {
+    for loses_primary in [false, true] {
+        let mut testbed = Testbed::start_with_relays(1, 4);
+        testbed.apply_change((0..4).map(|index| {
+            let (node, room) = (format!("Relay({index})"), format!("room-{}", index % 2));
+            SetNodeRoom { node, room }.into()
+        }));
+        testbed.advance_millis(45_000);
+        let get_roles = |testbed: &Testbed| {
+            let status = testbed.clients[0].engine.get_status(testbed.now);
+            [status.standby, status.primary].map(|node| node.unwrap().0 as usize - 2)
+        };
+        testbed.kill_relay(get_roles(&testbed)[usize::from(loses_primary)]);
+        for duration_millis in [2000, 45_000] {
+            testbed.advance_millis(duration_millis);
+            let [standby, primary] = get_roles(&testbed);
+            assert!(testbed.relays[standby].is_some() && testbed.relays[primary].is_some());
+            assert_ne!(standby % 2, primary % 2, "loses_primary is {loses_primary}");
+        }
+    }
+}
+
+#[test]
+fn a_crash_beside_a_drained_relay_costs_at_most_200_ms_with_no_other_site() {
+    let mut testbed = start_settled(2, 2);
+    kill_relays(&mut testbed, 2..4);
+    let drain =
+        UpdateNode { node: "Relay(0)".into(), draining: Some(true), ..UpdateNode::default() };
+    testbed.submit_change([drain.into()]);
+    testbed.advance_millis(5000);
+    let silence_millis = measure_silence_millis(&mut testbed, |testbed| testbed.kill_relay(1));
+    assert!(silence_millis <= 200, "{silence_millis} ms");
+}
+
+#[test]
+fn the_loss_of_the_fallback_site_costs_at_most_200_ms_too() {
+    let mut testbed = start_settled(2, 3);
+    kill_relays(&mut testbed, 0..3);
+    testbed.advance_millis(10_000);
+    let survivor_index = (3..6).find(|index| *index != testbed.get_primary_index(TALKER)).unwrap();
+    let silence_millis = measure_silence_millis(&mut testbed, |testbed| {
+        kill_relays(testbed, (3..6).filter(|index| *index != survivor_index));
+    });
+    assert!(silence_millis <= 200, "{silence_millis} ms");
 }

@@ -4,6 +4,7 @@ mod cell_limits;
 mod cut_off_site;
 mod deadlines;
 mod degraded_relays;
+mod dormant_sessions;
 mod known_issues;
 mod large_changes;
 mod link_change;

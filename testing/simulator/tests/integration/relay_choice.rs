@@ -15,10 +15,10 @@ fn a_stalling_relay_is_left_whatever_its_pause_pattern() {
 }
 
 #[test]
-fn a_crash_during_a_drain_silences_no_listener_for_1_s() {
+fn a_crash_during_a_drain_silences_no_listener_for_300_ms() {
     let report = run_scenario("drain-crash", &["duration_s=8"]);
     let silence_ms = report.events[1].silence_ms.as_ref().unwrap().max;
-    assert!(silence_ms < 1000.0, "{silence_ms} ms");
+    assert!(silence_ms < 300.0, "{silence_ms} ms");
 }
 
 #[test]

@@ -1,0 +1,54 @@
+//! The scenarios in which several relays fail together, at an eighth of their size.
+
+use quayvox_harness::Report;
+
+use crate::support::run_scenario;
+
+/// Kills `relay_count` relays of the first site at once.
+fn run_crash(name: &str, relay_count: usize) -> Report {
+    let events = vec!["{at_s=2, action='kill_relay', site=0}"; relay_count].join(", ");
+    let overrides = [
+        "warm_up_s=3",
+        "duration_s=5",
+        "cluster.sites=2",
+        "cluster.control_nodes=3",
+        "population.enrolled_users=310",
+        "population.online_users=310",
+        "channel_groups.team.channel_count=74",
+        "channel_groups.team.member_count=310",
+        "channel_groups.team.active_talkers=49",
+        "channel_groups.dispatch.channel_count=1",
+        "channel_groups.dispatch.member_count=56",
+        "channel_groups.dispatch.active_talkers=1.3",
+        "channel_groups.port_dispatch.member_count=63",
+        &format!("events=[{events}]"),
+    ];
+    run_scenario(&format!("limits/{name}"), &overrides)
+}
+
+fn assert_silence(report: &Report, max_silence_ms: f64) {
+    let is_met = report.events[0].silence_ms.is_some_and(|silence| silence.max <= max_silence_ms)
+        && report.link_alarm_count == 0
+        && report.false_alarm_count == 0;
+    assert!(is_met, "{}", report.format_summary());
+}
+
+#[test]
+fn the_crash_of_two_of_three_relays_costs_at_most_200_ms() {
+    assert_silence(&run_crash("two-of-three", 2), 200.0);
+}
+
+#[test]
+fn a_spare_replaces_all_active_relays_within_300_ms() {
+    assert_silence(&run_crash("active-relays-lost", 3), 300.0);
+}
+
+#[test]
+fn a_site_falls_back_within_400_ms() {
+    assert_silence(&run_crash("both-relays", 2), 400.0);
+}
+
+#[test]
+fn safety_critical_crews_on_shared_access_points_fall_back_within_500_ms() {
+    assert_silence(&run_crash("site-loss-critical", 2), 500.0);
+}

@@ -7,6 +7,71 @@ and 17 to 27 s when a site with safety-critical crews on shared access points lo
 thousands of them when airtime and CPU were scarcest. Because a wrong guess cost a handshake, the headset also waited for a long time before it guessed.
 Whether a relay was usable was decided in five places, with three kinds of probe.
 
-## Decision
+## Two designs
 
-A headset attaches in idle time to up to three further relays, and keeps those sessions dormant. [Session keys that relays pass on](failover-passed-keys.patch) were built too.
+Both were built, and run in the simulator at full size. The figures are the longest silence in ms, for one or two seeds.
+
+| | 0.2.1's rules | [Keys that relays pass on](failover-passed-keys.patch), with quicker detection by the headset | Dormant sessions, first version |
+| --- | --- | --- | --- |
+| `two-of-three` | 680-740 | 220-300 | 280 |
+| `active-relays-lost` | 640-660 | 660 | 440 |
+| `both-relays` | 880-920 | 400-440 | 240 |
+| `both-relays-cells` | 1,840-2,020 | 400-480 | 260 |
+
+Passed keys cost no airtime in idle time, and cover every relay. But QUIC still has to follow before views and alerts pass, so the handshakes come at the worst time
+all the same, and nonces, replay and revocation need a new argument. We chose dormant sessions. They have no new cryptography: a session keeps its keys and counters
+when it changes mode, and the checks of an attachment run again at each activation.
+
+The deciding gain was one that we had not planned. **A dormant relay can detect the failure for the headset.** An idle headset pings every 330 ms and a talker gets no
+datagram at all, so 200 ms for every route would have needed three times the pings. The relay already has trunks to both failed relays, and 20 ms keep-alives on a wire
+cost no airtime. Its notice also tells a dead site from a Wi-Fi outage, which was the reason for most of the old waiting.
+
+## Each phase, when a site loses both relays
+
+PHASES
+
+## Each change
+
+Simulated, with sites of about 170 headsets unless the row says otherwise.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A survivor keeps trunks to remote senders, and asks for their frames. `active-relays-lost` | 440 ms (full size) | 200-280 ms |
+| A notice does not count against the session that has just taken over. One lost ping had sent a headset on to the other site. The same | 200-280 ms | 120-140 ms |
+| With no standby, dormant sessions learn the new roles within 300 ms, not 1 s. `drain-crash` | 320-400 ms | 160-220 ms |
+| A clean link verifies a notice with one ping for each relay, not two, and repeats its activation after 1.5 round trips. `site-loss-critical`, full size | 600-2,340 ms | 240-260 ms |
+| On a clear line, two frames in a datagram, not three. `both-relays`, played | 97.6-98.3% | 98.7-98.9% |
+| A relay requests a lost frame after the jitter, not after a round trip across the line; and one late session does not limit a line. The same | 98.7-98.9% | 99.0-99.3% |
+| A starting headset dials its second relay after 30 ms. `shift-crash` | 100-180 ms | 100-120 ms |
+| A session that is silent for 15 s becomes dormant and does not end. An outage of 20 s, frames missed after it | 67 | At most 5 |
+
+## A slow line
+
+The handshakes had been the admission control of a fallback. With them gone, 100 headsets reached a line of 1.5 Mbit/s within 20 ms, and safety-critical crews were
+silent for 1.1 to 1.6 s, against 0.8 to 1.06 s before. The line is empty between the failure and the first frame, so the notices now test it: each is padded to 60 ms
+of a headset's speech, and an ordinary headset moves at once only if its own was not queued. That alone gave 0.5 to 5.0 s. The relay's estimator took each session's first
+delay as its minimum, and sessions now started behind the queue, so it never saw one. Seeded from the round trips of idle time, it gives 0.36 to 1.08 s.
+
+A slow start at the relay was not built: on a fast line it would add 140 ms to every fallback.
+
+## The budget of handshakes
+
+The pacer had twelve inputs, and the relay paced two more cases. Now a handshake follows a probe that found no queue, and one that can wait does so for the headset's
+turn. The period comes from the relay's session count, the only bound on a cell's size that a headset has. Sessions are limited to four at the site and one elsewhere,
+because each costs a ping and QUIC's keep-alive; a site with more relays replaces a dead one's dormant session with the next.
+
+On real processes, over 150 s, an idle headset sends 3.36 datagrams a second with one dormant session and 3.54 with three, against 3.28 in 0.2.1: 2.4% and 7.9% more.
+
+## Wrong guesses
+
+- "A dormant session needs frequent pings for its clock." The notice gives the activating ping a fresh echo. Old echoes did harm, and are not sent.
+- "After a reset, wait for the pings to fail." The notice then won the race, and a relay's quick restart cost 740 ms of late speech through the other site.
+- "A relay that drains closes its connections." That close can be lost, and its headsets then missed its return for 20 s.
+- Tests that start speech as soon as the last headset is ready had measured cells that were still in the congestion level of their start. With 8 s of idle time first,
+  and no dormant session, `hidden-crash-small` collapsed at the first speech in 1 of 8 seeds. Over 12 seeds it plays 94.7% with dormant sessions and 94.8% without.
+
+## What is still in the way
+
+- A headset that started, or whose relay restarted, less than a few turns ago has no dormant session yet, and needs a search and a handshake: about 0.5 s.
+- A relay that stalls, or that loses only its headsets, causes no notice. Nor does a line that is already limited. The search then takes 0.5 to 0.8 s.
+- With over 32 active relays at other sites, a survivor lacks trunks to some, and their speech resumes after 0.3 to 0.5 s.

@@ -117,6 +117,7 @@ impl Connections {
                 .unanswered_since
                 .filter(|_| path.pong_at < self.noticed_at + path.get_latest_round_trip() / 2)?;
             let round_trip = path.get_latest_round_trip().max(self.get_plan().round_trip.p90);
+            let round_trip = round_trip.min(NOTICE_LIFETIME / 2);
             if !path.has_failed() {
                 verified_at = verified_at.max(since + round_trip + VERIFICATION_MARGIN);
             }

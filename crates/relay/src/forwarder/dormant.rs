@@ -146,8 +146,11 @@ impl Forwarder {
         let mut watches = std::mem::take(&mut self.dormant.watches);
         let mut check_at = now + SILENCE_TIMEOUT;
         watches.retain(|&node, watch| {
-            let trunks = self.find_watched_trunks(node).into_iter();
-            let detectors = trunks.map(|index| &self.trunks.trunks[index].detector);
+            let indices = self.find_watched_trunks(node);
+            let trunks = indices.iter().map(|index| &self.trunks.trunks[*index]);
+            // The peer then sends no keep-alives, and the notices would fill the line.
+            let is_line_limited = trunks.clone().any(|trunk| trunk.heartbeat.requests_feedback);
+            let detectors = trunks.map(|trunk| &trunk.detector);
             let receiving = detectors.filter(|detector| detector.is_receiving());
             let deadline = receiving.map(|detector| detector.last_received + SILENCE_TIMEOUT).max();
             let deadline = deadline.filter(|deadline| now < *deadline);
@@ -156,7 +159,7 @@ impl Forwarder {
             let is_kept = now < watch.expires_at;
             let is_silent = deadline.is_none() && {
                 let steady_since = std::mem::replace(&mut watch.steady_since, now);
-                is_kept && (was_silent || now - steady_since >= MIN_STEADY_DURATION)
+                is_kept && !is_line_limited && (was_silent || now - steady_since >= MIN_STEADY_DURATION)
             };
             if is_silent != was_silent {
                 self.set_relay_silence(now, node, is_silent);

@@ -141,7 +141,11 @@ impl Connections {
 
     /// Their relays watch the relays that the latest ping named.
     pub(super) fn announce_roles_to_dormant(&mut self, now: LocalTime) {
-        let max_delay = MAX_ANNOUNCEMENT_DELAYS[usize::from(self.standby.is_some())];
+        let max_delay = match self.standby {
+            // A draining relay tells its headsets one after another, and is not silent yet.
+            None if self.iter_active().any(|session| session.is_draining) => PROBE_INTERVAL,
+            standby => MAX_ANNOUNCEMENT_DELAYS[usize::from(standby.is_some())],
+        };
         for session in self.sessions.iter_mut().filter(|session| session.is_dormant) {
             session.path.request_ping(now + self.rng.random_range(max_delay / 8..max_delay));
         }

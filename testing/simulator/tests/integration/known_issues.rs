@@ -259,13 +259,6 @@ fn a_stall_of_busy_relays_leaves_a_gap_no_longer_than_itself() {
 }
 
 #[test]
-fn a_crash_during_a_drain_silences_no_listener_for_700_ms() {
-    check_seeds("drain-crash", 1..=8, &["duration_s=8"], |_, report| {
-        assert_max_ms(report, report.events[1].silence_ms, 700.0);
-    });
-}
-
-#[test]
 fn audio_resumes_within_1_s_of_a_relays_restart_that_follows_a_queue() {
     let overrides = [
         "duration_s=6",

@@ -83,14 +83,18 @@ impl Connections {
             if self.fallback_allowed_at <= now {
                 self.fallback_allowed_at = now + self.rng.random_range(FALLBACK_DELAYS);
             }
-        } else if now - self.noticed_at >= NOTICE_LIFETIME {
+        } else {
+            let is_first = now - self.noticed_at >= NOTICE_LIFETIME;
             (self.noticed_at, self.fallback_allowed_at) = (now, now);
             // The headsets of a cell get their notices together, so only a lossy link repeats its pings.
             let duration = VERIFICATION_MARGIN * self.get_plan().has_measured_loss.into();
             for session in &mut self.sessions {
                 if !session.is_dormant {
-                    session.path.verify(now, duration);
-                } else if session.site == self.sites.site && site != session.site {
+                    // A late pong of a dead relay may have ended the previous verification.
+                    if is_first || !session.path.is_probing() && session.attached_at + NOTICE_LIFETIME < now {
+                        session.path.verify(now, duration);
+                    }
+                } else if is_first && session.site == self.sites.site && site != session.site {
                     // The notice of a nearer relay may have been lost.
                     session.path.advance_ping(now);
                 }
@@ -113,9 +117,7 @@ impl Connections {
         }
         let mut verified_at = self.noticed_at;
         for RelaySession { path, .. } in self.iter_active().filter(|session| !session.is_draining) {
-            let since = path
-                .unanswered_since
-                .filter(|_| path.pong_at < self.noticed_at + path.get_latest_round_trip() / 2)?;
+            let since = path.unanswered_since?;
             let round_trip = path.get_latest_round_trip().max(self.get_plan().round_trip.p90);
             let round_trip = round_trip.min(NOTICE_LIFETIME / 2);
             if !path.has_failed() {

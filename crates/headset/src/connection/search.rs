@@ -38,7 +38,7 @@ pub(super) type Candidates = SmallVec<[(NodeId, SessionMode); 8]>;
 /// What a search knows of one candidate.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Verdict {
-    /// Its attempt has stalled, or it is in its retry delay.
+    /// Its attempt has stalled, it is in its retry delay, or its session has only just fallen silent.
     Unavailable,
     /// It does not answer, or its silent session may still be valid.
     Down,
@@ -100,10 +100,14 @@ impl Connections {
         let (relay, session) = (self.relays.get_relay(node), self.find_session(node));
         let can_activate = search.is_urgent && session.is_some_and(RelaySession::can_activate);
         let is_reset = session.is_some_and(|session| session.is_reset && !session.is_dormant);
+        // Pings already test such a relay, and probes would add to the collisions that may silence it.
+        let is_pinged = |session: &RelaySession| {
+            !session.is_dormant && session.may_answer() && now - session.path.datagram_at < RECONNECT_DELAY
+        };
         let has_replied = relay.answered_probe_at >= search.started_at && !relay.is_down();
         if relay.is_pending(now) {
             return Verdict::Pending;
-        } else if !can_activate && (relay.attempt.is_some() || now < relay.retry_at) {
+        } else if !can_activate && (relay.attempt.is_some() || now < relay.retry_at) || session.is_some_and(is_pinged) {
             return Verdict::Unavailable;
         } else if !(has_replied || is_reset && search.round_count == 0) {
             // Pings have already shown that a relay with an active session is silent.

@@ -25,6 +25,8 @@ const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 const PAUSE_TIMEOUT: Duration = Duration::from_millis(700);
 const MESH_BATCH_DELAY: Duration = Duration::from_millis(2);
 const SITE_BATCH_DELAY: Duration = Duration::from_millis(100);
+/// Until its presence arrives, other sites send no speech for a user who is away from the home site.
+const VISITOR_BATCH_DELAY: Duration = Duration::from_millis(15);
 const SITE_BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(6);
 
 /// The device tag and the availability of each of a user's headsets that can hear.
@@ -327,8 +329,10 @@ impl Coordinator {
     /// Large clusters batch for longer, except where speech or a safety warning would wait.
     fn get_site_batch_delay(&self, user: UserId) -> Duration {
         let record = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user));
-        let is_urgent =
-            record.is_some_and(|user| user.site != self.peers.own_site) || self.is_in_lift(user);
+        if record.is_some_and(|user| user.site.is_some() && user.site != self.peers.own_site) {
+            return VISITOR_BATCH_DELAY;
+        }
+        let is_urgent = record.is_some_and(|user| user.site.is_none()) || self.is_in_lift(user);
         let peer_count = if is_urgent { 0 } else { self.peers.by_node.len() as u32 };
         SITE_BATCH_DELAY.max(SITE_BATCH_DELAY_PER_PEER * peer_count)
     }

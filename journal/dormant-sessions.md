@@ -11,7 +11,7 @@ Whether a relay was usable was decided in five places, with three kinds of probe
 
 Both were built, and run in the simulator at full size. The figures are the longest silence in ms, for one or two seeds.
 
-| | 0.2.1's rules | [Keys that relays pass on](failover-passed-keys.patch), with quicker detection by the headset | Dormant sessions, first version |
+| | 0.2.1's rules | [Keys that relays pass on](failover-sessions-or-keys.md), with quicker detection by the headset | Dormant sessions, first version |
 | --- | --- | --- | --- |
 | `two-of-three` | 680-740 | 220-300 | 280 |
 | `active-relays-lost` | 640-660 | 660 | 440 |

@@ -91,7 +91,9 @@ impl Connections {
             for session in &mut self.sessions {
                 if !session.is_dormant {
                     // A late pong of a dead relay may have ended the previous verification.
-                    if is_first || !session.path.is_probing() && session.attached_at + NOTICE_LIFETIME < now {
+                    if is_first
+                        || !session.path.is_probing() && session.attached_at + NOTICE_LIFETIME < now
+                    {
                         session.path.verify(now, duration);
                     }
                 } else if is_first && session.site == self.sites.site && site != session.site {

@@ -102,12 +102,16 @@ impl Connections {
         let is_reset = session.is_some_and(|session| session.is_reset && !session.is_dormant);
         // Pings already test such a relay, and probes would add to the collisions that may silence it.
         let is_pinged = |session: &RelaySession| {
-            !session.is_dormant && session.may_answer() && now - session.path.datagram_at < RECONNECT_DELAY
+            !session.is_dormant
+                && session.may_answer()
+                && now - session.path.datagram_at < RECONNECT_DELAY
         };
         let has_replied = relay.answered_probe_at >= search.started_at && !relay.is_down();
         if relay.is_pending(now) {
             return Verdict::Pending;
-        } else if !can_activate && (relay.attempt.is_some() || now < relay.retry_at) || session.is_some_and(is_pinged) {
+        } else if !can_activate && (relay.attempt.is_some() || now < relay.retry_at)
+            || session.is_some_and(is_pinged)
+        {
             return Verdict::Unavailable;
         } else if !(has_replied || is_reset && search.round_count == 0) {
             // Pings have already shown that a relay with an active session is silent.

@@ -28,7 +28,10 @@ impl Coordinator {
     }
 
     pub(super) fn send_due_announcements(&mut self, now: LocalTime) {
-        while let Some(connection) = self.announcements.pop_due(now) {
+        // Once its partner has failed, a stopping relay is the only one of its headsets.
+        let is_urgent = self.lifecycle.is_draining() && self.has_lost_mesh_peer();
+        let due_at = now + PERIOD_PER_SESSION * MAX_CELL_SIZE as u32 * is_urgent.into();
+        while let Some(connection) = self.announcements.pop_due(due_at) {
             self.send_announcement(connection);
         }
         self.schedule_announcements();

@@ -159,7 +159,9 @@ impl Forwarder {
             let is_kept = now < watch.expires_at;
             let is_silent = deadline.is_none() && {
                 let steady_since = std::mem::replace(&mut watch.steady_since, now);
-                is_kept && !is_line_limited && (was_silent || now - steady_since >= MIN_STEADY_DURATION)
+                is_kept
+                    && !is_line_limited
+                    && (was_silent || now - steady_since >= MIN_STEADY_DURATION)
             };
             if is_silent != was_silent {
                 self.set_relay_silence(now, node, is_silent);

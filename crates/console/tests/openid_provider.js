@@ -1,7 +1,7 @@
 // npm's oidc-provider on loopback, with settings that a test can change at /settings.
 // Arguments: the TLS certificate, its key, and the client secret. It prints its issuer.
 
-import { generateKeyPairSync, randomUUID } from "node:crypto";
+import { createPrivateKey, generateKeyPairSync, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:https";
@@ -52,10 +52,15 @@ class Adapter {
   }
 }
 
-const generateKey = () => ({
-  ...generateKeyPairSync("rsa", { modulusLength: 2048 }).privateKey.export({ format: "jwk" }),
-  kid: randomUUID(),
-});
+/** Node 20 can deadlock when it exports the key object of `generateKeyPairSync`, so the key passes through PEM. */
+function generateKey() {
+  const { privateKey } = generateKeyPairSync("rsa", {
+    modulusLength: 2048,
+    publicKeyEncoding: { type: "spki", format: "pem" },
+    privateKeyEncoding: { type: "pkcs8", format: "pem" },
+  });
+  return { ...createPrivateKey(privateKey).export({ format: "jwk" }), kid: randomUUID() };
+}
 let signingKey = generateKey();
 
 function createProvider() {

@@ -58,7 +58,9 @@ def open_sign_in(port, browser):
     uncaught_errors = []
 
     def open_page(url=port.url, browser=browser, **options):
-        page = stack.enter_context(browser.new_page(ignore_https_errors=True, **options))
+        # Closing a page that is reloading can hang, so its context is closed instead.
+        context = stack.enter_context(browser.new_context(ignore_https_errors=True, **options))
+        page = context.new_page()
         page.set_default_timeout(TIMEOUT_S * 1000)
         page.on("pageerror", lambda error: uncaught_errors.append(error))
         page.goto(url)
@@ -154,7 +156,8 @@ def test_refused_sign_ins_name_their_cause_and_create_nothing(
 
 def test_a_name_never_takes_over_another_account(port, provider, subject, open_sign_in):
     create_account(port, subject, "admin")
-    token = sign_in(open_sign_in(), subject)
+    owner = open_sign_in()
+    token = sign_in(owner, subject)
     assert create_client(port, token).call_api("/v1/session")["role"] == "dispatcher"
 
     provider.put_person("namesake", name=subject.upper(), groups=["it"])
@@ -167,7 +170,8 @@ def test_a_name_never_takes_over_another_account(port, provider, subject, open_s
         )
 
     port.run_ctl("account", "remove", f"sso:{subject}")
-    wait_until(lambda: get_session_status(port, token) == 401)
+    expect_notice(owner, "Your session has ended")
+    assert get_session_status(port, token) == 401
     assert [account["name"] for account in port.run_ctl("account", "list")] == [subject]
 
 
@@ -315,10 +319,12 @@ def test_no_secret_reaches_a_log_a_disk_a_backup_or_the_audit(
     port, provider, subject, open_sign_in, tmp_path
 ):
     provider.change_settings(has_single_use_tokens=True)
-    token = sign_in(open_sign_in(), subject)
+    console = open_sign_in()
+    token = sign_in(console, subject)
     wait_for_checks(provider)
     port.capture_ctl_output("backup", f"--output={tmp_path}/backup")
     provider.put_person(subject, is_disabled=True)
+    expect_notice(console, "Your session has ended")
     wait_until(lambda: not port.run_ctl("session", "list"))
     administration_log = port.fetch_bytes("/v1/administration-log")
     assert b"identity provider" in administration_log

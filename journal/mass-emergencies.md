@@ -11,6 +11,7 @@ the same kind. With N open alerts, each press, acknowledgement and log confirmat
 | Relay: routes | Rebuilt all N channels, and copied each member's user record. So did every routing change | Rebuilds the channels of the changed senders. A routing change copies its own channels into the forwarding snapshot, and finds the affected senders in an index |
 | Relay: a dispatcher's session | Compared two lists of N channels, N² steps, in the coordinator and again in the forwarder | A persistent map, whose difference skips shared nodes; one instruction for each change |
 | Relay: audience | Visited every session twice, for dispatchers and for a newer revision | An index of dispatchers, and an upper bound of the sessions' revisions |
+| Relay: a move, or a headset that attaches | Derived every alert's crew and recipients again at the next maintenance, which led the profile with 20,000 open | Only the alerts whose recipients or channels have changed; all of them for a dispatcher |
 | Relay: disk | Encoded and wrote all alerts, and up to 4,096 archived ones, as one entry | One entry for each alert |
 | Headset | Rebuilt routes of N channels, with a search of N alerts for each; timers scanned all alerts | The routes list 16, and those in use; timers are ordered sets |
 | Control node | Formatted every id to find one, and returned all alerts. The board sent all alerts in each frame | A lookup. A group's response, and the console's stream, have only the changed alerts |

@@ -14,10 +14,11 @@ use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::AlertRecipients;
-use quayvox_routing::{ChannelId, Revision, SiteId, Snapshot, User, UserId};
+use quayvox_routing::{Affected, ChannelId, Revision, SiteId, Snapshot, User, UserId};
 
 use super::alert_archive::AlertArchive;
 use super::alert_downtime::{AGE_TOLERANCE_MS, Downtime};
+use super::alert_invalidation::Invalidation;
 use super::alert_records::{self, StoredAlert};
 use super::alert_routes::AlertAudience;
 
@@ -126,7 +127,7 @@ pub(super) struct AlertTable {
     archive: AlertArchive,
     /// The alerts that may have a pending offer, or a recipient who lacks them.
     pending_ids: BTreeSet<AlertId>,
-    evaluated_revision: Option<Revision>,
+    invalidation: Invalidation,
     maintained_at: LocalTime,
     /// The alerts of which a headset of this relay has become a holder, unknown to the peers.
     new_holder_ids: BTreeSet<AlertId>,
@@ -343,23 +344,27 @@ impl AlertTable {
         })
     }
 
-    /// Call it when the device on `connection` has a new holder, and so discards its alerts.
-    pub fn invalidate_connection(&mut self, connection: ConnectionId) {
-        for entry in self.entries.values_mut() {
-            entry.notified_connections.remove(&connection);
+    /// Call it when a headset of `user` attaches, or has a new holder and so discards its alerts.
+    pub fn invalidate_connection(
+        &mut self,
+        connection: ConnectionId,
+        user: UserId,
+        routes: Option<&Snapshot>,
+    ) {
+        if let Some(routes) = routes.filter(|_| !self.entries.is_empty()) {
+            self.invalidation.add_session(connection, user, routes);
         }
-        self.invalidate_deliveries();
     }
 
-    /// Call it when a headset attaches.
-    pub fn invalidate_deliveries(&mut self) {
-        self.evaluated_revision = None;
+    /// `routes` are those before and after the change.
+    pub fn invalidate_routes(&mut self, affected: &Affected, routes: [&Snapshot; 2]) {
+        if !self.entries.is_empty() {
+            self.invalidation.add_change(affected, routes);
+        }
     }
 
-    /// `revision` is that of the applied snapshot.
-    pub fn run_maintenance(&mut self, now: LocalTime, revision: Option<Revision>) {
-        let has_new_audience =
-            std::mem::replace(&mut self.evaluated_revision, revision) != revision;
+    pub fn run_maintenance(&mut self, now: LocalTime, routes: Option<&Snapshot>) {
+        let invalidation = std::mem::take(&mut self.invalidation);
         self.maintained_at = now;
         let mut due_offers = Vec::new();
         self.entries.retain(|id, entry| {
@@ -374,6 +379,12 @@ impl AlertTable {
             if !is_closed && entry.offer_timer.get_due_time() <= now {
                 due_offers.push((entry.alert.is_logged, entry.offer_timer.get_due_time(), *id));
             }
+            let notified_count = entry.notified_connections.len();
+            entry.notified_connections.retain(|known| !invalidation.connections.contains(known));
+            let has_new_audience = entry.notified_connections.len() < notified_count
+                || routes.is_some_and(|routes| {
+                    invalidation.concerns_alert(&entry.alert, &entry.recipients, routes)
+                });
             if has_new_audience || entry.pending_offer.is_some() || entry.sounds_at.is_some() {
                 self.pending_ids.insert(*id);
             }

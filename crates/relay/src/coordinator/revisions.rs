@@ -356,6 +356,9 @@ impl Coordinator {
         let (mut snapshot, overridden) =
             self.stated_rights.apply_statements(applied, self.snapshot.as_ref());
         if let Some(previous) = &self.snapshot {
+            for affected in &changes {
+                self.alerts.invalidate_routes(affected, [previous, &snapshot]);
+            }
             let changes = changes.iter().chain(&overridden);
             self.alert_routes.extend_snapshot(&mut snapshot, previous, changes);
         }

@@ -367,7 +367,7 @@ impl Coordinator {
         if self.lifecycle.is_draining() {
             self.send_to_headset(connection, RelayMessage::Drain(()));
         }
-        self.alerts.invalidate_connection(connection);
+        self.alerts.invalidate_connection(connection, user, self.snapshot.as_ref());
         self.report_session(now, subject, headset);
     }
 

@@ -110,7 +110,7 @@ impl Coordinator {
         let is_attaching = base.is_none();
         if base.is_some_and(|base| base.user.holding_changed_at != view.user.holding_changed_at) {
             // The new holder's alerts must follow the view.
-            self.alerts.invalidate_connection(connection);
+            self.alerts.invalidate_connection(connection, session.user, self.snapshot.as_ref());
             pace = Pace::Immediate;
         }
         let needs_slot = [
@@ -144,7 +144,7 @@ impl Coordinator {
             self.set_session_alert_channels(connection, Default::default());
             self.update_local_presence(now, previous_user);
             self.update_local_presence(now, user);
-            self.alerts.invalidate_connection(connection);
+            self.alerts.invalidate_connection(connection, user, self.snapshot.as_ref());
         }
         let snapshot = self.snapshot.as_ref()?;
         let user = snapshot.users.get(&user)?;

@@ -126,3 +126,31 @@ fn repeated_offers_are_paced_and_reach_every_alert() {
     assert!(offered_users[..MAX_REPEATED_OFFER_COUNT].contains(&399));
     assert_eq!(BTreeSet::from_iter(offered_users).len(), 400);
 }
+
+#[test]
+fn a_change_revisits_only_the_alerts_that_it_can_concern() {
+    use quayvox_routing::operation::UpdateUser;
+    use quayvox_routing::{Lineage, Operation};
+    let users = ["anna", "bo", "carl"].map(Operation::add_user);
+    let crew = [Operation::add_channel("crew"), Operation::join_channel("anna", "crew", true)];
+    let change = users.into_iter().chain(crew).collect();
+    let routes = Snapshot::new(Lineage(1)).apply_change(&change).unwrap().snapshot;
+    let promotion =
+        UpdateUser { user: "carl".into(), dispatcher: Some(true), ..Default::default() };
+    for (operation, expected) in [
+        (Operation::mute_user("carl"), vec![]),
+        (Operation::mute_user("bo"), vec![2]),
+        (Operation::join_channel("carl", "crew", false), vec![1]),
+        (promotion.into(), vec![1, 2]),
+    ] {
+        let mut table = AlertTable::default();
+        for user in [1, 2] {
+            table.merge_alert(START_TIME, build_alert(user), OfferCause::Forwarded);
+        }
+        collect_audiences(&mut table, START_TIME);
+        let applied = routes.apply_change(&operation.into()).unwrap();
+        table.invalidate_routes(&applied.affected, [&routes, &applied.snapshot]);
+        table.run_maintenance(START_TIME, Some(&applied.snapshot));
+        assert_eq!(Vec::from_iter(table.pending_ids.iter().map(|id| id.user)), expected);
+    }
+}

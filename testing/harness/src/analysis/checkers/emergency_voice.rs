@@ -48,17 +48,19 @@ pub fn check_emergency_floor(
     runs.sort_by_key(|run| run.start);
     let mut latest = None;
     for run in runs {
-        let channel = run.first_stamp.channel;
-        if let Some((end, other)) = latest
+        let (channel, end) = (run.first_stamp.channel, run.iter_play_times().last().unwrap_or(run.start));
+        // Either run may be the displaced one.
+        if let Some((other_end, other_start, other)) = latest
             && other != channel
-            && run.start + MAX_LOOKAHEAD_DIFFERENCE < end
+            && run.start + MAX_LOOKAHEAD_DIFFERENCE < other_end
+            && other_start + MAX_LOOKAHEAD_DIFFERENCE < end
         {
             violations.record_violation(ViolationKind::Alert, || {
                 let (user, time) = (listener.spec.id, index.format_time(run.start));
                 format!("user {user} played the emergency channels {other} and {channel} at {time}")
             });
         }
-        latest = latest.max(run.iter_play_times().last().map(|end| (end, channel)));
+        latest = latest.max(Some((end, run.start, channel)));
     }
 }
 

@@ -97,10 +97,10 @@ fn play_emergency(history: &mut History, [talker, listener]: [UserId; 2], frames
 
 #[test]
 fn a_listener_must_play_one_emergency_at_a_time() {
-    for (second_start, expected) in [(100, 0), (90, 1)] {
+    for (second_frames, expected) in [(100..200, 0), (90..200, 1), (0..1, 0), (1..2, 1)] {
         let mut history = build_silent_history();
         play_emergency(&mut history, [TALKER, LOCAL_LISTENER], 0..100);
-        play_emergency(&mut history, [REMOTE_LISTENER, LOCAL_LISTENER], second_start..200);
+        play_emergency(&mut history, [REMOTE_LISTENER, LOCAL_LISTENER], second_frames);
         assert_eq!(count_violations(&history), expected);
     }
 }

@@ -1,4 +1,4 @@
-//! The load that a population puts on each site, before any event.
+//! The load that a population puts on each site, before any event but an emergency's voice.
 
 use quayvox_harness::scenario::EventAction;
 use quayvox_harness::time::FRAME;
@@ -60,9 +60,10 @@ pub fn compute_site_loads(population: &Population) -> Vec<SiteLoad> {
     loads
 }
 
-/// Returns the frames per second that each online user plays.
+/// Returns the frames per second that each online user plays, or sends in an emergency.
 pub fn compute_pair_rates(population: &Population) -> Vec<f64> {
-    let mut rates = vec![0.0; population.online_count];
+    let emergency_rate = 2.0 * population.emergency_talker_share / FRAME.as_secs_f64();
+    let mut rates = vec![emergency_rate; population.online_count];
     for channel in &population.channels {
         // A talker does not play its own frames.
         let stream_count = channel.talker_share * (1.0 - 1.0 / channel.members.len() as f64);

@@ -32,6 +32,9 @@ pub struct Population {
     /// The first `online_count` users are online.
     pub users: Vec<UserSpec>,
     pub online_count: usize,
+    /// An upper bound of the share of online users whose emergency microphones are open together.
+    #[serde(default)]
+    pub emergency_talker_share: f64,
     /// The user index of each headset from index `online_count` on. Earlier headsets have their user's index.
     #[serde(default)]
     pub second_headset_users: Vec<usize>,
@@ -109,6 +112,7 @@ impl Population {
                 })
                 .collect(),
             online_count: config.online_users,
+            emergency_talker_share: 0.0,
             second_headset_users: (0..config.online_users)
                 .filter(|&index| {
                     is_in_share(
@@ -121,8 +125,15 @@ impl Population {
                 .collect(),
             channels: Vec::new(),
         };
-        let is_emergency = |event: &Event| matches!(event.action, EventAction::RaiseEmergencies(_));
-        if scenario.expand_events().iter().any(is_emergency) {
+        let count_presses = |event: Event| match event.action {
+            EventAction::RaiseEmergencies(presses) => Some(presses.count),
+            _ => None,
+        };
+        if let Some(count) = scenario.expand_events().into_iter().filter_map(count_presses).max() {
+            if config.emergency_voice {
+                population.emergency_talker_share =
+                    (count as f64 / config.online_users as f64).min(1.0);
+            }
             let online_users = &mut population.users[..config.online_users];
             let sites = online_users.chunk_by_mut(|user, next| user.site == next.site);
             sites.for_each(|users| users[0].dispatcher = true);

@@ -40,6 +40,8 @@ pub struct MachineLoad {
     server_weight: f64,
     /// Follows the expected load only, so that a busy host never confines a light run to some cores.
     is_heavy: bool,
+    /// The warm-up does not show the load of emergency voice, so the expected load stays.
+    has_emergency_voice: bool,
     /// The threads of a relay that also serves many headsets of other workers; otherwise 0.
     pub shared_relay_thread_count: usize,
 }
@@ -58,6 +60,7 @@ impl MachineLoad {
             proxy_weight,
             server_weight,
             is_heavy: headset_weight + proxy_weight + server_weight >= MIN_DIVIDED_WEIGHT,
+            has_emergency_voice: headsets.iter().any(|spec| spec.agent.population.emergency_voice),
             shared_relay_thread_count: 0,
         }
     }
@@ -69,6 +72,9 @@ impl MachineLoad {
 
     /// Takes the busy times of the headsets, the proxy and the servers during `elapsed`.
     pub fn apply_measurement(&mut self, busy_times: [Duration; 3], elapsed: Duration) {
+        if self.has_emergency_voice {
+            return;
+        }
         [self.headset_weight, self.proxy_weight, self.server_weight] =
             busy_times.map(|time| WEIGHT_PER_CORE * time.div_duration_f64(elapsed));
     }
@@ -144,6 +150,7 @@ mod tests {
         proxy_weight: 7800.0,
         server_weight: 142_200.0,
         is_heavy: true,
+        has_emergency_voice: false,
         server_count: 13,
         shared_relay_thread_count: 0,
     };

@@ -48,7 +48,8 @@ pub fn check_emergency_floor(
     runs.sort_by_key(|run| run.start);
     let mut latest = None;
     for run in runs {
-        let (channel, end) = (run.first_stamp.channel, run.iter_play_times().last().unwrap_or(run.start));
+        let (channel, end) =
+            (run.first_stamp.channel, run.iter_play_times().last().unwrap_or(run.start));
         // Either run may be the displaced one.
         if let Some((other_end, other_start, other)) = latest
             && other != channel

@@ -7,7 +7,8 @@ use quayvox_protocol::transport::{ConnectionId, TransportCommand, TransportEvent
 use quayvox_staging::{Payload, Staging, StagingEvent};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let (mut staging, now, connection) = (Staging::default(), LocalTime::MIN_START, ConnectionId(1));
+    let (mut staging, now, connection) =
+        (Staging::default(), LocalTime::MIN_START, ConnectionId(1));
     let payload = Payload::new(Bytes::from(vec![7; 200]));
     let id = payload.get_id();
     staging.insert_payload(now, payload);

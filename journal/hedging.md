@@ -60,19 +60,37 @@ With `cluster.cpu_percent = 25`, the simulator showed the same: 99.78%, and 99.9
 
 Simulated, 5% stalled, on time in percent; two or three seeds. The cells are at about 80% of their roofline, and `cell-overload` is above it.
 
-| | No stalls | Before | D, except for listeners who batch | **D** |
-| --- | --- | --- | --- | --- |
-| `cell-crews` | 99.2 | 85.0 | 95.1 | 97.0 |
-| The same at 15% | | 50.9 | 73.0 | 84.2 |
-| `cell-crews-lossy` | 99.95 | 92.9 | 99.1 | 99.5 |
-| `cell-dispatch` | 99.97 | 63.8 | 92.2 | 94.9 |
-| `cell-lifts` | 98.0 | 69.1 | 94.3 | 93.5 |
-| `cell-hidden` | 99.5 | 92.6 | 98.1 | 98.5 |
-| `cell-overload` | 95.1 | 65.3 | 83.4 | 85.2 |
+| | No stalls | Before | D, except for listeners who batch | D | **D, and the primary drops duplicates** |
+| --- | --- | --- | --- | --- | --- |
+| `cell-crews` | 99.2 | 85.0 | 95.1 | 97.0 | 97.6 |
+| The same at 15% | | 50.9 | 73.0 | 84.2 | 85.2 |
+| `cell-crews-lossy` | 99.95 | 92.9 | 99.1 | 99.5 | 99.6 |
+| `cell-dispatch` | 99.97 | 63.8 | 92.2 | 94.9 | 97.4 |
+| `cell-lifts` | 98.0 | 69.1 | 94.3 | 93.5 | 96.9 |
+| `cell-hidden` | 99.5 | 92.6 | 98.1 | 98.5 | 98.5 |
+| `cell-overload` | 95.1 | 65.3 | 83.4 | 85.2 | 87.2 |
+
+The last column has other seeds, and later changes to playout. On one build and the same seeds, dropping duplicates took `cell-crews` from 97.0 to 97.7, and `cell-dispatch` from 91.1 to 98.0.
+So **a full cell still loses 0.3 to 8 points** to stalls, where others lose under 0.2. Most of those frames play late. The likely cause is that the repeated frames reach the access point as one burst, after which the cell batches.
 
 We expected that a congested cell could not afford the duplicates, and first left its listeners out. That was wrong: the primary sends nothing meanwhile, and its backlog shares one datagram for each listener. Airtime is within 3 points of that with no stalls.
 
+## A crash
+
+Gap p99 when the busiest relay is killed, in ms, over 6 to 14 seeds:
+
+| Link | Before | After |
+| --- | --- | --- |
+| Clean | 20 | 0; 20 on one seed |
+| Cells | 40-60 | 0 |
+| Fast, with 5% loss | 40-60 | 20 |
+| Lossy | 0-20 | 0-20 |
+
 ## What failed
 
+- **Moving everything from 30 to 120 ms.** A relay also tells other sites that it has lost its mesh, and a site that used only the crashed ingress then lost 160 ms. That notice is back at 30 ms.
+- **Redirecting only talkers whose ping had announced one copy.** A talker drops its second copy before its next ping says so, and a crash then cost 120 ms. An overdue frame now suffices.
+- **One missed heartbeat as a stall, on any trunk.** With 5% loss at a relay's port, cells of 60 fell from 99.7% to 98.4% on time. Such a trunk now has the 2 ms bound, and five intervals must pass: 99.7%.
+- **Late timers as the sign of a relay's own stall.** An overloaded relay has them too, and then sent more heartbeats and hid its queue from the round trip. One of eight seeds near capacity stayed overloaded; with gaps in the worker's activity as the sign, none of twelve.
 - **Two copies of each covered frame on a lossy link:** 0.003 points at 5% and 0.03 at 15%, for 3% and 7% more datagrams. Also doubling the primary's frames while the standby stalls, and so answers no NACK, gained 0.002 more.
 - **Shorter holds at the primary,** of 5 ms; **a margin of 2 or 9 ms** instead of 4: no difference beyond the seeds' own.

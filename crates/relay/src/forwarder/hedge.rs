@@ -154,13 +154,18 @@ impl Forwarder {
             if listener.partner != partner || listener.remote_site.is_some() || needs_copies {
                 continue;
             }
+            let held_until = listener.hold.map(|(until, _)| until);
             listener.pending.retain(|record| {
                 let Pending::Frame(handle, Delivery::First) = *record else { return true };
-                // A frame from this relay's own input has yet to reach the standby.
-                let is_covered = self
-                    .cache
-                    .get_entry(handle)
-                    .is_some_and(|entry| entry.mesh_source.is_some() || entry.received_at <= since);
+                // The standby lacks this relay's own input since then, and takes a frame that only
+                // waited for its turn as sent.
+                let is_covered = self.cache.get_entry(handle).is_some_and(|entry| {
+                    if entry.received_at > since {
+                        entry.mesh_source.is_some()
+                    } else {
+                        held_until.is_some_and(|until| until >= since)
+                    }
+                });
                 if is_covered {
                     self.counters.count_drop(DropReason::Duplicate);
                 }

@@ -12,6 +12,8 @@ use crate::worker::{Condition, Transfer};
 
 /// Covers a long tick at both relays.
 const SILENCE_MARGIN: Duration = Duration::from_millis(4);
+/// On a trunk that loses datagrams, a silence must span this many of the peer's intervals.
+const LOSSY_INTERVAL_COUNT: u32 = 5;
 /// After this much silence, no frame that waits at the peer can meet the on-site deadline.
 const LONG_SILENCE: Duration = Duration::from_millis(30);
 
@@ -59,6 +61,8 @@ impl Trunk {
         let max_silence = self.heartbeat.get_max_silence();
         let (timeout, condition) = match (self.get_peer_condition(), max_silence) {
             (Condition::Running, Some(silence)) => {
+                let is_lossy = since < self.needs_copies_until;
+                let silence = silence * if is_lossy { LOSSY_INTERVAL_COUNT } else { 1 };
                 ((silence + SILENCE_MARGIN).min(LONG_SILENCE), Condition::Stalled)
             }
             (Condition::Running | Condition::Stalled, _) => (LONG_SILENCE, Condition::Silent),

@@ -19,8 +19,9 @@ const SLOW_COST: Duration = Duration::from_millis(105);
 /// Headsets leave for a partner whose cost is at most this fraction. Moving between two relays that
 /// both stall would only add load.
 const PARTNER_COST_DIVISOR: u32 = 4;
-/// The longest silence on a monitored mesh trunk, for `RECENT_STALL_DURATION` after a stall.
-const SHORT_MAX_SILENCE: Duration = Duration::from_millis(2);
+/// The longest silence on a monitored mesh trunk, for `RECENT_STALL_DURATION` after a stall, and
+/// while that trunk loses datagrams.
+pub(super) const SHORT_MAX_SILENCE: Duration = Duration::from_millis(2);
 const RECENT_STALL_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]

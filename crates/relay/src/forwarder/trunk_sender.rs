@@ -8,6 +8,7 @@ use quayvox_routing::Snapshot;
 
 use super::cache::FrameCache;
 use super::line::Lines;
+use super::stall_monitor::SHORT_MAX_SILENCE;
 use super::trunk_table::TrunkTable;
 use crate::worker::{Condition, LineLevel};
 use crate::{Counter, Counters};
@@ -81,6 +82,10 @@ impl TrunkSender<'_> {
                     requests_copies: now < trunk.needs_copies_until,
                     detour: trunk.inbound_path.via.map(|node| node.0),
                     covers_stall: trunk.detector.silence_condition > Condition::Running,
+                    max_silence_millis: match trunk.heartbeat.requests_copies {
+                        true => SHORT_MAX_SILENCE.as_millis() as u32,
+                        false => self.own_state.max_silence_millis,
+                    },
                     ..self.own_state
                 };
                 trunk.announced_max_silence = heartbeat.get_max_silence();

@@ -87,6 +87,19 @@ fn a_standby_sends_nothing_while_the_primary_runs() {
 }
 
 #[test]
+fn single_lost_datagrams_are_no_stall_once_the_trunk_is_known_to_lose_some() {
+    let mut cluster = start_burst([1, 2], RepairPolicy::default());
+    for _ in 0..20 {
+        // Ten milliseconds hold one heartbeat at the usual rate, and five at the fast one.
+        cluster.is_blocked = |source, destination| (source, destination) == (1, 2);
+        cluster.run_for_ms(10);
+        cluster.is_blocked = |_, _| false;
+        cluster.send_frames(0, 3);
+    }
+    assert!(cluster.get_count(2, Counter::PeerStalls) <= 1);
+}
+
+#[test]
 fn a_talker_with_single_copies_is_redirected_once() {
     for ports @ [primary, standby] in [[1, 2], [2, 1]] {
         let policy = RepairPolicy { has_single_copy: true, nack_count: 0, ..Default::default() };

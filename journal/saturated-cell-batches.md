@@ -34,3 +34,8 @@ leave the level until the queue grows again.
 before and after. Switching off the longer hold, the outage rules or the hidden-talker rule did not restore `cell-overload`; the cause may be another change, or noise.
 
 **Receipts and statistics** keep their own deferral and jitter. With every channel recorded, `cell-dispatch` has 99.96% on time, against 99.97% (2 seeds).
+
+## Two copies of a priority batch
+
+At a muster of 200, one seed in six played under 97%: the one talker's batches collided, and a saturated cell has no NACKs. That talker sends only 12 datagrams a second, so it
+now sends each to both relays. Repeating the previous batch instead would come 80 ms late.

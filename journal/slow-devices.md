@@ -45,12 +45,18 @@ datagrams. The cost: 16 headsets in a lossy cell are 52% on time with slow devic
 
 A relay counted its holds from a frame's end. Behind microphones of 21 ms it therefore held almost nothing: `cell-dispatch` took 0.83 datagrams per pair instead of 0.71,
 and 5.7% of its frames were partial. A listener that has given up the deadline now requests a hold that is longer by its own microphone's delay: 0.68, and 0.08%.
-With 10 ms in each device, that full cell still has 6% partial frames, and plays 99.2%.
+With 10 ms in each device, that cell still had 6% partial frames, because the delay grows only once a fifth of the frames are late. For speech that is late anyway, 3 of 100 now suffice: 0.4%, and 99.6% played.
+
+On the reference link without its loss, 15 ms devices were only 92% on time. Talkers took jitter for collisions, and shifted their frames by up to 10 ms, so listeners gave up the deadline.
+The shift is now limited to the spare time, unless collisions last: 99.9%. A shorter hold gained nothing. With 20 ms that link stays at 91%, and with 24 ms at 36%: jitter with no loss
+looks like a busy cell, in which the deadline is given up.
 
 ## CELT
 
 The first byte of an Opus payload names its layer, so a listener takes the lookahead from each frame, and nothing is negotiated. A released listener decodes it too, and plays it
 4 ms earlier than it reports. The [first comparison](codec.md) had assumed that all headsets must agree.
+
+Its larger frames made `wan-limited` shed bursts for up to 4.6 s, on a line that was planned for SILK. A relay's pong now says when it has a limited line, and its headsets then keep to SILK.
 
 ## Outages of 40 ms
 

@@ -63,6 +63,8 @@ pub(crate) enum Instruction {
     /// With the channels that differ from the previous snapshot.
     SetSnapshot(Box<Snapshot>, Arc<BTreeSet<ChannelId>>),
     SetReadiness(Readiness),
+    /// Whether any worker has a line that is not clear.
+    SetLimitedLine(bool),
     AddSession {
         index: u32,
         setup: Box<SessionSetup>,

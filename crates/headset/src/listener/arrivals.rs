@@ -26,6 +26,8 @@ const LOSSY_FRAME_COUNT: u16 = 250;
 const MIN_STEP_RUN_LENGTH: u32 = 4;
 /// It also does once this many of the latest `LATENESS_WINDOW` frames were late: too many to conceal.
 const EXTENSION_LATE_COUNT: u32 = 20;
+/// The same for speech that is late anyway. Its delay returns after a whole window of timely frames.
+const WAIVED_LATE_COUNT: u32 = 3;
 const LATENESS_WINDOW: u32 = 100;
 /// The delay returns to the deadline after at most this many timely arrivals in a row.
 const RESTORATION_COUNT: u32 = 25;
@@ -36,6 +38,8 @@ pub(super) struct Budget {
     pub kind: Deadline,
     /// The duration of `kind`, less the device delay and the clock error.
     pub deadline: Duration,
+    /// `deadline` is later than that, because the sound devices leave too little of it.
+    pub is_waived: bool,
     /// 300 ms, less the same and a margin. No frame ever plays later.
     pub max_delay: Duration,
     /// How long before its play time a frame must arrive: the pipeline delay plus half a block.
@@ -114,7 +118,8 @@ impl ArrivalEstimator {
     pub fn record_first_copy(&mut self, now: LocalTime, age: Duration, budget: Budget) {
         // The tolerance delays an extension, and must not hasten its end, which drops a frame.
         let tolerance = budget.tolerance * (!self.is_extended).into();
-        let is_late = budget.is_late(age.saturating_sub(self.get_grace().max(tolerance)));
+        let grace = self.get_grace() * (!budget.is_waived).into();
+        let is_late = budget.is_late(age.saturating_sub(grace.max(tolerance)));
         if now - self.last_arrival_at >= FRAME_DURATION / 2 {
             self.last_arrival_at = now;
             self.late_run_length = if is_late { self.late_run_length.saturating_add(1) } else { 0 };
@@ -130,7 +135,9 @@ impl ArrivalEstimator {
             |frame_count: u32| (self.late_bitmap & ((1 << frame_count) - 1)).count_ones();
         let late_count = count_late(LATENESS_WINDOW);
         // A short episode, such as a host's stall, must not keep speech late for much longer than itself.
-        let restoration_count = if self.is_extended && self.remaining_batched_frames == 0 {
+        let restoration_count = if budget.is_waived {
+            LATENESS_WINDOW
+        } else if self.is_extended && self.remaining_batched_frames == 0 {
             late_count.min(RESTORATION_COUNT)
         } else {
             RESTORATION_COUNT
@@ -140,6 +147,7 @@ impl ArrivalEstimator {
             let is_step = self.late_run_length >= MIN_STEP_RUN_LENGTH.max(late_count * 2 / 3);
             // `late_count` outlasts an episode, which a single late frame must not resume.
             self.is_extended |= is_step
+                || budget.is_waived && late_count >= WAIVED_LATE_COUNT
                 || (late_count >= EXTENSION_LATE_COUNT || self.remaining_batched_frames > 0)
                     && count_late(RESTORATION_COUNT) >= 2;
         } else if self.late_bitmap.trailing_zeros() >= restoration_count {
@@ -233,6 +241,7 @@ mod tests {
 
     const BUDGET: Budget = Budget {
         kind: Deadline::OnSite,
+        is_waived: false,
         deadline: Duration::from_millis(53),
         max_delay: Duration::from_millis(290),
         lead_time: Duration::from_millis(9),

@@ -245,6 +245,7 @@ impl Listener {
             |delay: Duration, margin| delay.saturating_sub(self.device_delay + margin);
         Budget {
             kind: deadline,
+            is_waived: false,
             deadline: subtract_margin(deadline.get_duration().max(self.min_deadline), clock_margin),
             max_delay: subtract_margin(MAX_FRAME_AGE, clock_error + AGE_MARGIN),
             lead_time,

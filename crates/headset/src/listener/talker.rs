@@ -125,6 +125,7 @@ impl Talker {
         self.transit = transit.filter(|_| budget.kind == Deadline::OnSite);
         self.is_deadline_waived = transit.is_none();
         if self.is_deadline_waived {
+            budget.is_waived = true;
             // The speech is late anyway, so the network gets the time that cheap repair needs.
             budget.deadline = fixed_delay
                 + plan.transits.hold_offset.saturating_sub(capture_delay)

@@ -46,11 +46,15 @@ pub(crate) enum LineUse {
 const OVERLOAD_RECOVERY_TIME: Duration = Duration::from_secs(5);
 
 const MIN_LINE_NACK_DELAY_MICROS: u32 = 8000;
+/// Spans the pauses in which a line counts as clear again.
+const LIMITED_LINE_HOLD_TIME: Duration = Duration::from_secs(600);
 
 pub(crate) struct RepairController {
     config: RepairConfig,
     pub transit_budget: TransitBudget,
     pub line: LineUse,
+    /// The latest `Pong::has_limited_line`.
+    pub line_limited_at: LocalTime,
     /// The end of the primary's latest overload.
     pub overloaded_until: LocalTime,
     congestion: CongestionDetector,
@@ -75,6 +79,7 @@ impl RepairController {
             config,
             transit_budget,
             line: LineUse::Unused,
+            line_limited_at: LocalTime::default(),
             overloaded_until: LocalTime::default(),
             congestion: CongestionDetector::new(seed),
             collisions: CollisionDetector::default(),
@@ -196,8 +201,11 @@ impl RepairController {
             } else {
                 TransitBudget::default()
             };
-            self.plan =
-                RepairPlan::new(&self.config, link, congestion, budget, self.plan.nack_phase);
+            // CELT's larger frames would make a limited line shed speech.
+            let short_lookahead =
+                self.config.short_lookahead && now - self.line_limited_at > LIMITED_LINE_HOLD_TIME;
+            let config = RepairConfig { short_lookahead, ..self.config };
+            self.plan = RepairPlan::new(&config, link, congestion, budget, self.plan.nack_phase);
             if self.line != LineUse::Unused {
                 self.plan.is_line_full = self.line == LineUse::Full;
                 // The first of three frames has no time for a repair, unless listeners wait longer.

@@ -165,10 +165,6 @@ impl RepairPlan {
             && !has_hidden_peers
             && (!is_collapsed || loss > HIGH_LOSS);
         let has_collisions = has_collisions(link) && !congestion.is_loss_symmetric;
-        let has_airtime = is_lossy && !is_fast && is_clear && is_stable && !is_colliding;
-        let has_copies = has_airtime && !has_collisions;
-        let has_second_copy = has_copies && config.dual_uplink;
-        let has_start_copies = has_copies && config.start_copies;
         let frames_per_datagram = match level {
             CongestionLevel::Saturated => RepairPolicy::MAX_FRAMES_PER_DATAGRAM,
             CongestionLevel::Congested => 2,
@@ -190,6 +186,11 @@ impl RepairPlan {
             has_outages,
         };
         let transits = budget.plan_transits(needs, config.short_lookahead);
+        let has_airtime =
+            (is_lossy || transits.is_short) && !is_fast && is_clear && is_stable && !is_colliding;
+        let has_copies = has_airtime && !has_collisions;
+        let has_second_copy = has_copies && config.dual_uplink;
+        let has_start_copies = has_copies && config.start_copies;
         let [has_double_copies, is_mirrored] = [transits.uplink, transits.downlink]
             .map(|transit| has_copies && config.slow_link_copies && is_slow(link, transit));
         let max_transit = transits.max_transit;

@@ -58,8 +58,17 @@ pub(crate) struct Transits {
     pub downlink: Duration,
     /// `downlink` with the talker's microphone delay, as a relay's hold counts it.
     pub max_transit: Duration,
+    /// The link's jitter alone makes a single copy late.
+    pub is_short: bool,
     /// Lengthens the relay's hold by a microphone's delay, once the deadline is given up.
     pub hold_offset: Duration,
+}
+
+impl Transits {
+    /// Returns how long this headset may delay its frames before a listener gives up the deadline.
+    pub fn get_spare_time(&self) -> Duration {
+        self.uplink.saturating_sub(CROWDED_TRANSIT)
+    }
 }
 
 impl TransitBudget {
@@ -98,7 +107,15 @@ impl TransitBudget {
         // The next talker's microphone is probably like this headset's.
         let downlink = self.talker_transit.map_or(uplink, |transit| transit.min(uplink));
         let max_transit = self.max_transit.max(downlink);
-        Transits { min_transit, codec_mode, uplink, downlink, max_transit, hold_offset }
+        Transits {
+            min_transit,
+            codec_mode,
+            uplink,
+            downlink,
+            max_transit,
+            is_short: downlink < limit_transit(needs.round_trip * 3),
+            hold_offset,
+        }
     }
 }
 

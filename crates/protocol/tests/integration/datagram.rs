@@ -121,6 +121,7 @@ fn create_records(values: [u64; 12], payload: &[u8]) -> Vec<Record<'_>> {
             is_isolated: get_flag(7),
             defers_standby: get_flag(8),
             follows_stall: get_flag(9),
+            has_limited_line: get_flag(0),
             routed_frame_count: j,
             session_count: f,
         }),

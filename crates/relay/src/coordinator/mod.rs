@@ -167,7 +167,7 @@ impl Coordinator {
     pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) {
         match event.0 {
             Observation::Traffic { worker_index, traffic } => {
-                self.reports.traffic.insert(worker_index, traffic);
+                self.record_traffic(worker_index, traffic)
             }
             Observation::RetiredSnapshot(snapshot) => drop(snapshot),
             Observation::TappedFrames(frames) => self.recorders.add_frames(now, &frames),

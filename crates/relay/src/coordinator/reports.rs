@@ -15,7 +15,7 @@ use super::Coordinator;
 use super::health::{HealthDetector, HealthSample};
 use super::sessions::AttachedSession;
 use super::timers::Timer;
-use crate::worker::{LineLevel, WorkerTraffic};
+use crate::worker::{Instruction, LineLevel, WorkerTraffic};
 
 /// A little under the measured capacity of one core; see `docs/results.md`.
 const LISTENERS_PER_WORKER: u32 = 2500;
@@ -51,6 +51,16 @@ impl Reports {
 impl Coordinator {
     pub fn set_kernel_limits(&mut self, limits: Vec<KernelLimit>) {
         self.reports.kernel_limits = limits.into_iter().map(Into::into).collect();
+    }
+
+    pub(super) fn record_traffic(&mut self, worker_index: usize, traffic: WorkerTraffic) {
+        let has_limited_line =
+            |reports: &Reports| !reports.list_line_sites(LineLevel::Limited).is_empty();
+        let was_limited = has_limited_line(&self.reports);
+        self.reports.traffic.insert(worker_index, traffic);
+        if has_limited_line(&self.reports) != was_limited {
+            self.outbox.instruct_all_workers(|| Instruction::SetLimitedLine(!was_limited));
+        }
     }
 
     pub(super) fn report_session(&mut self, now: LocalTime, user: UserId, headset: HeadsetId) {

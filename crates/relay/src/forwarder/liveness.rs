@@ -39,6 +39,8 @@ pub(super) struct Liveness {
     pub stalls: StallMonitor,
     /// See `Pong::session_count`.
     pub session_count: u32,
+    /// See `Pong::has_limited_line`.
+    pub has_limited_line: bool,
     /// `StallMonitor::get_cost` at the last sweep.
     pub reported_stall_cost: Duration,
     /// A frame from another site has arrived since the last sweep.

@@ -95,3 +95,45 @@ fn outages_leave_parts_of_frames_that_do_not_count_as_on_time() {
         );
     }
 }
+
+const NO_LOSS: [&str; 4] = [
+    "warm_up_s=25",
+    "network.wifi.loss_percent=0",
+    "network.wifi.late_percent=0",
+    "population.device_delay_ms=15",
+];
+
+#[test]
+fn devices_of_15_ms_are_on_time_with_jitter_and_no_loss() {
+    for report in run_crews(&NO_LOSS) {
+        assert!(report.on_time_percent.on_site >= Some(99.0), "{}", report.format_summary());
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn devices_of_20_ms_are_on_time_with_jitter_and_no_loss() {
+    let reports = run_crews(&[&NO_LOSS[..], &["population.device_delay_ms=20"]].concat());
+    let percents = Vec::from_iter(reports.iter().map(|report| report.on_time_percent.on_site));
+    assert!(percents.iter().all(|percent| *percent >= Some(99.0)), "known issue: {percents:?}");
+}
+
+#[test]
+fn slow_devices_add_no_bytes_to_a_limited_line() {
+    let overrides = [
+        "warm_up_s=8",
+        "duration_s=8",
+        "network.wan.capacity_mbit_s=1.0",
+        "population.enrolled_users=160",
+        "population.online_users=160",
+        "channel_groups.team.channel_count=32",
+        "channel_groups.team.member_count=128",
+        "channel_groups.team.active_talkers=26",
+        "channel_groups.lift.active_talkers=3",
+        "channel_groups.all_call.member_count=20",
+        &format_devices(100, 10, 10),
+    ];
+    for report in run_seeds("wan-limited", &overrides) {
+        assert!(report.on_time_percent.cross_site >= Some(99.0), "{}", report.format_summary());
+    }
+}

@@ -194,6 +194,7 @@ impl MockCluster {
                         is_isolated: false,
                         defers_standby: false,
                         follows_stall: false,
+                        has_limited_line: false,
                         routed_frame_count: 0,
                         session_count: 1,
                     }));

@@ -38,7 +38,7 @@ impl Connections {
     pub(super) fn has_service(&self, now: LocalTime) -> bool {
         self.iter_active().any(|session| {
             let round_trip = session.attach_round_trip.min(PING_INTERVAL / 2);
-            let timeout = SUSPICION_TIMEOUT + round_trip.max(session.path.get_latest_round_trip());
+            let timeout = SUSPICION_TIMEOUT + round_trip.max(session.path.get_recent_round_trip());
             session.may_answer() && session.path.get_unanswered_duration(now) < timeout
         })
     }

@@ -120,7 +120,7 @@ impl Connections {
         let mut verified_at = self.noticed_at;
         for RelaySession { path, .. } in self.iter_active().filter(|session| !session.is_draining) {
             let since = path.unanswered_since?;
-            let round_trip = path.get_latest_round_trip().max(self.get_plan().round_trip.p90);
+            let round_trip = path.get_recent_round_trip().max(self.get_plan().round_trip.p90);
             let round_trip = round_trip.min(NOTICE_LIFETIME / 2);
             if !path.has_failed() {
                 verified_at = verified_at.max(since + round_trip + VERIFICATION_MARGIN);
@@ -159,7 +159,7 @@ impl Connections {
     pub(super) fn send_dormant_ping(&mut self, now: LocalTime, index: usize) {
         let RelaySession { path, attach_round_trip, .. } = &mut self.sessions[index];
         let min_timeout =
-            PROBE_INTERVAL * 4 + (*attach_round_trip).max(path.get_latest_round_trip());
+            PROBE_INTERVAL * 4 + (*attach_round_trip).max(path.get_recent_round_trip());
         let timeout = path.get_unanswered_duration(now).max(min_timeout).min(PING_INTERVALS.start);
         path.record_ping(now, timeout, Comparison::default());
         path.enqueue_ping();

@@ -206,9 +206,10 @@ impl Path {
         self.round_trips[0]
     }
 
-    /// Returns the lesser of the two latest round trips.
+    /// Returns the lesser of the two latest round trips, so that one delayed pong has no effect. It is
+    /// at most `SILENCE_TIMEOUT`, above which no speech passes.
     pub(super) fn get_recent_round_trip(&self) -> Duration {
-        self.round_trips[0].min(self.round_trips[1])
+        self.round_trips[0].min(self.round_trips[1]).min(SILENCE_TIMEOUT)
     }
 
     /// Returns the latest round trip, unless the path has stopped answering.

@@ -97,7 +97,7 @@ impl Headset {
 
     /// Returns when the link counts as lost, unless it is confirmed first.
     pub(crate) fn get_link_deadline(&self) -> LocalTime {
-        self.link_monitor.get_deadline(self.connections.get_alarm_timeout())
+        self.link_monitor.get_deadline(self.connections.get_link_timeout())
     }
 
     pub(crate) fn update_link_alarm(&mut self, now: LocalTime) {

@@ -20,6 +20,10 @@ use crate::worker::{INGRESS_COUNT, TRUNK_WORKER, Transfer};
 
 /// A watched relay is silent after this long with no datagram, which allows for one lost keep-alive.
 const SILENCE_TIMEOUT: Duration = KEEP_ALIVE_INTERVAL.saturating_mul(3);
+/// Replaces it for `STALL_MEMORY` after a relay has returned from a short silence. Otherwise each
+/// stall of a site's only relay would send the site to another.
+const STALL_TIMEOUT: Duration = Duration::from_millis(160);
+const STALL_MEMORY: Duration = Duration::from_secs(60);
 /// Only a silence that follows this long without one counts. Otherwise its cause is more likely a
 /// congested line, or a peer that sends no keep-alives.
 const MIN_STEADY_DURATION: Duration = Duration::from_millis(500);
@@ -44,6 +48,27 @@ struct Watch {
     expires_at: LocalTime,
     /// The start of the watch, or the latest time at which the relay was silent.
     steady_since: LocalTime,
+    /// The last datagram before a silence of `SILENCE_TIMEOUT` that may still be running.
+    paused_at: Option<LocalTime>,
+    /// Until then, `STALL_TIMEOUT` applies.
+    stalls_until: LocalTime,
+}
+
+impl Watch {
+    /// Returns when to check a relay that was last heard at `received_at`; `None` if it is silent.
+    fn find_deadline(&mut self, now: LocalTime, received_at: LocalTime) -> Option<LocalTime> {
+        if let Some(paused_at) = self.paused_at.take_if(|time| *time < received_at)
+            && received_at - paused_at < STALL_TIMEOUT + SILENCE_TIMEOUT
+        {
+            self.stalls_until = now + STALL_MEMORY;
+        }
+        if now < received_at + SILENCE_TIMEOUT {
+            return Some(received_at + SILENCE_TIMEOUT);
+        }
+        self.paused_at = Some(received_at);
+        let deadline = received_at + STALL_TIMEOUT;
+        (now < deadline.min(self.stalls_until)).then_some(deadline.min(now + KEEP_ALIVE_INTERVAL))
+    }
 }
 
 #[derive(Default)]
@@ -119,7 +144,7 @@ impl Forwarder {
 
     pub(super) fn watch_relay(&mut self, now: LocalTime, node: NodeId) {
         let expires_at = now + WATCH_LEASE;
-        let watch = Watch { expires_at, steady_since: now };
+        let watch = Watch { expires_at, steady_since: now, paused_at: None, stalls_until: now };
         self.dormant.watches.entry(node).or_insert(watch).expires_at = expires_at;
         self.dormant.check_at.get_or_insert(now + SILENCE_TIMEOUT);
         for index in self.find_watched_trunks(node) {
@@ -152,8 +177,8 @@ impl Forwarder {
             let is_line_limited = trunks.clone().any(|trunk| trunk.heartbeat.requests_feedback);
             let detectors = trunks.map(|trunk| &trunk.detector);
             let receiving = detectors.filter(|detector| detector.is_receiving());
-            let deadline = receiving.map(|detector| detector.last_received + SILENCE_TIMEOUT).max();
-            let deadline = deadline.filter(|deadline| now < *deadline);
+            let received_at = receiving.map(|detector| detector.last_received).max();
+            let deadline = received_at.and_then(|time| watch.find_deadline(now, time));
             check_at = check_at.min(deadline.unwrap_or(check_at));
             let was_silent = self.dormant.silent_relays.contains(&node);
             let is_kept = now < watch.expires_at;

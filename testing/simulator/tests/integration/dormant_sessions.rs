@@ -52,3 +52,13 @@ fn a_site_falls_back_within_400_ms() {
 fn safety_critical_crews_on_shared_access_points_fall_back_within_500_ms() {
     assert_silence(&run_crash("site-loss-critical", 2), 500.0);
 }
+
+#[test]
+fn the_stalls_of_a_lone_relay_cause_at_most_one_fallback() {
+    let events =
+        "events=[{at_s=1, action='slow_relay', site=0, for_s=8, pause_ms=110, period_ms=2000}]";
+    let report =
+        run_scenario("slow-relay", &["duration_s=10", "cluster.relays_per_site=1", events]);
+    // Each of the site's 50 headsets may leave and return once.
+    assert!(report.failover_count <= 100, "{}", report.format_summary());
+}

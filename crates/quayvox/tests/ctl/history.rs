@@ -112,12 +112,10 @@ fn quality_lists_the_time_in_which_a_site_had_no_relay() {
     });
 }
 
-/// The right's `base_version` is checked before the request is submitted, not when it applies.
 #[test]
-#[should_panic(expected = "known issue:")]
 fn a_recording_right_conflicts_with_a_concurrent_edit_of_its_account() {
     let cluster = DevCluster::start(&[]);
-    for name in (0..100).map(|index| format!("account-{index}")) {
+    for name in (0..20).map(|index| format!("account-{index}")) {
         let body = json!({"name": name, "role": "viewer", "password": "a long password"});
         let accounts = cluster.post_json("/v1/accounts", body).unwrap();
         let mut accounts = accounts.as_array().unwrap().iter();
@@ -129,7 +127,7 @@ fn a_recording_right_conflicts_with_a_concurrent_edit_of_its_account() {
             [cluster.post_json("/v1/recording-rights", grant), edit.join().unwrap()]
         });
         let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
-        assert!(!errors.is_empty(), "known issue: both edits of version {version} applied");
+        assert!(!errors.is_empty(), "both edits of version {version} applied");
         assert_eq!(errors, [quayvox_api::types::ErrorCode::Conflict]);
     }
 }

@@ -15,12 +15,12 @@ These options were argued, not built.
 | Back-channel logout | Optional for providers, sent for a logout and not reliably for a disabled account, and needs a path from the provider into the port. |
 | `userinfo` with the access token | The token expires within the shift. Without a majority it looked attractive because it consumes nothing, but a provider may revoke the old access token when the leader refreshes, so a cut-off node would sign out a working dispatcher. |
 | Every node refreshes | With single-use refresh tokens, the second use revokes the whole grant. |
-| **The leader refreshes, from the replicated state** | Chosen. |
+| **Refresh from the replicated state, by the leader alone if tokens rotate** | Chosen. |
 
 Only the token endpoint's refusal of the person ends a session. A timeout, a 5xx, `invalid_client` and an ID token that fails verification change
 nothing, and raise a problem.
 
-Sign-in makes one refresh at once. That proves that checks will work, and shows whether tokens rotate. If they do not, any node without a majority checks too.
+Sign-in makes one refresh at once. That proves that checks will work, and shows whether tokens rotate. If they do not, every node checks, at random times. (At first only the leader did while it had a majority, but then one firewall rule could stop all checks.)
 If they do, only a leader that a read barrier has just confirmed uses the token, after 5 s in which its predecessor can still commit a newer one.
 
 Each exchange starts with a fresh discovery, shared among concurrent callers, and there is no cache. That covers key rotation with no code. It also keeps a
@@ -44,6 +44,8 @@ the one that was then disabled ended on every node after 47 s.
 
 Browser tests found two faults. A refused session got "no majority" and not "signed out", because a failed authentication always asked for a newer state. And the
 console offered voice only to tokens with the prefix of a password session.
+
+An independent test found that a group with a mistyped site counted as a failed check, so an admin who was moved to it stayed an admin. Such a site now grants nothing.
 
 ## Configuration
 

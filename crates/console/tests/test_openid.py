@@ -160,6 +160,11 @@ def test_a_name_never_takes_over_another_account(port, provider, subject, open_s
     token = sign_in(owner, subject)
     assert create_client(port, token).call_api("/v1/session")["role"] == "dispatcher"
 
+    provider.put_person(subject, name="renamed")
+    renamed = open_sign_in()
+    renamed_token = sign_in(renamed, subject)
+    assert create_client(port, renamed_token).call_api("/v1/session")["name"] == f"sso:{subject}"
+
     provider.put_person("namesake", name=subject.upper(), groups=["it"])
     console = open_sign_in()
     submit_subject(console, "namesake")
@@ -170,7 +175,8 @@ def test_a_name_never_takes_over_another_account(port, provider, subject, open_s
         )
 
     port.run_ctl("account", "remove", f"sso:{subject}")
-    expect_notice(owner, "Your session has ended")
+    for page in (owner, renamed):
+        expect_notice(page, "Your session has ended")
     assert get_session_status(port, token) == 401
     assert [account["name"] for account in port.run_ctl("account", "list")] == [subject]
 

@@ -34,6 +34,8 @@ pub enum ParsePlacesError {
     InvalidName(usize),
     #[error("row {row}: the site must be one of {sites:?}, got {name:?}")]
     UnknownSite { row: usize, name: String, sites: Vec<String> },
+    #[error("the file has no row below its header")]
+    Empty,
     #[error("row {row}: row {first_row} gives this BSSID another name or site")]
     Conflict { row: usize, first_row: usize },
 }
@@ -92,6 +94,9 @@ impl PlaceList {
             if *first != place {
                 return Err(ParsePlacesError::Conflict { row, first_row: *first_row });
             }
+        }
+        if places.is_empty() {
+            return Err(ParsePlacesError::Empty);
         }
         Ok(places.into_values().map(|(_, place)| place).collect())
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -14,13 +15,17 @@ use super::hour::{AccessPointCounts, ChannelCounts, RelayCounts, SiteCounts};
 use super::report::{RowKey, Selection, Subject, Summary, to_time};
 use crate::analysis::audit_format::escape_formula;
 
+/// An HTTP/2 client takes many small frames for an attack.
+const MIN_CHUNK_SIZE: usize = 64 << 10;
+const MAX_CHUNK_DELAY: Duration = Duration::from_secs(1);
+
 struct Export {
     store: Arc<HistoryStore>,
     selection: Selection,
     zone: Option<TimeZone>,
 }
 
-/// Yields the header, and then one chunk for each interval. With a `zone`, the file is for a
+/// Yields the file in non-empty chunks. With a `zone`, the file is for a
 /// spreadsheet: it has semicolons, decimal commas and local times.
 pub fn iter_csv_chunks(
     store: Arc<HistoryStore>,
@@ -34,9 +39,23 @@ pub fn iter_csv_chunks(
         HistoryTable::Channels => Export::encode_chunk::<ChannelCounts>,
         HistoryTable::Relays => Export::encode_chunk::<RelayCounts>,
     };
-    let intervals = std::iter::once(None).chain(selection.iter_intervals().map(Some));
+    let mut intervals = std::iter::once(None).chain(selection.iter_intervals().map(Some));
     let export = Export { store, selection, zone };
-    intervals.map(move |interval| encode_chunk(&export, interval))
+    std::iter::from_fn(move || {
+        let (mut chunk, start) = (Vec::new(), Instant::now());
+        for interval in intervals.by_ref() {
+            match encode_chunk(&export, interval) {
+                Ok(rows) => chunk.extend(rows),
+                Err(error) => return Some(Err(error)),
+            }
+            if chunk.len() >= MIN_CHUNK_SIZE
+                || !chunk.is_empty() && start.elapsed() >= MAX_CHUNK_DELAY
+            {
+                break;
+            }
+        }
+        (!chunk.is_empty()).then_some(Ok(chunk))
+    })
 }
 
 fn list_fields(figures: impl serde::Serialize) -> Map<String, Value> {

@@ -14,13 +14,6 @@ pub struct Rights {
     pub sites: Vec<u32>,
 }
 
-#[derive(Debug, PartialEq, thiserror::Error)]
-#[error("control.openid.groups: group {group:?} names the site {site:?}, which does not exist")]
-pub struct UnknownSiteError {
-    group: String,
-    site: String,
-}
-
 pub fn validate_groups(mappings: &[OpenIdGroup]) -> anyhow::Result<()> {
     ensure!(!mappings.is_empty(), "groups must map at least one group to a role");
     for OpenIdGroup { name, role, sites } in mappings {
@@ -32,33 +25,32 @@ pub fn validate_groups(mappings: &[OpenIdGroup]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the highest role of `groups`, at the sites of each group with that role. `None` means
-/// that no group is mapped.
+/// Returns the highest role of `groups`, at the sites of each group with that role. A site that does
+/// not exist grants nothing, and neither does a group with only such sites.
 pub fn map_groups(
     mappings: &[OpenIdGroup],
     groups: &[String],
     topology: &Topology,
-) -> Result<Option<Rights>, UnknownSiteError> {
-    let mut matches = Vec::from_iter(mappings.iter().filter(|group| groups.contains(&group.name)));
-    let Some(role) = matches.iter().map(|group| group.role).max() else { return Ok(None) };
-    matches.retain(|group| group.role == role);
-    if matches.iter().any(|group| group.sites.is_empty()) {
+) -> Option<Rights> {
+    let matches =
+        mappings.iter().filter(|group| groups.contains(&group.name)).filter_map(|group| {
+            let sites = group.sites.iter().filter_map(|name| Some(topology.find_site(name)?.id.0));
+            let sites = Vec::from_iter(sites);
+            (sites.is_empty() == group.sites.is_empty()).then_some((group.role, sites))
+        });
+    let mut matches = Vec::from_iter(matches);
+    let role = matches.iter().map(|(role, _)| *role).max()?;
+    matches.retain(|(own_role, _)| *own_role == role);
+    if matches.iter().any(|(_, sites)| sites.is_empty()) {
         matches.clear();
     }
-    let mut sites = BTreeSet::new();
-    for group in matches {
-        for name in &group.sites {
-            let site = topology.find_site(name);
-            let error = || UnknownSiteError { group: group.name.clone(), site: name.clone() };
-            sites.insert(site.ok_or_else(error)?.id.0);
-        }
-    }
+    let sites = BTreeSet::from_iter(matches.into_iter().flat_map(|(_, sites)| sites));
     let role = match role {
         OpenIdRole::Viewer => AccessRole::Viewer,
         OpenIdRole::Dispatcher => AccessRole::Dispatcher,
         OpenIdRole::Admin => AccessRole::Admin,
     };
-    Ok(Some(Rights { role, sites: Vec::from_iter(sites) }))
+    Some(Rights { role, sites: Vec::from_iter(sites) })
 }
 
 #[cfg(test)]
@@ -68,7 +60,7 @@ mod tests {
 
     use super::*;
 
-    fn map_names(groups: &[&str]) -> Result<Option<Rights>, UnknownSiteError> {
+    fn map_names(groups: &[&str]) -> Option<Rights> {
         let sites = ["North", "South"].map(|name| AddSite { name: name.into() });
         let snapshot =
             Snapshot::default().apply_change(&Change::from_iter(sites)).unwrap().snapshot;
@@ -96,20 +88,22 @@ mod tests {
             (&["staff", "north"], AccessRole::Dispatcher, &[0]),
             (&["south", "north"], AccessRole::Dispatcher, &[0, 1]),
             (&["north", "port"], AccessRole::Dispatcher, &[]),
+            (&["north", "closed"], AccessRole::Dispatcher, &[0]),
+            (&["staff", "closed"], AccessRole::Viewer, &[]),
             (&["north", "it"], AccessRole::Admin, &[]),
         ] {
-            assert_eq!(map_names(groups), Ok(Some(Rights { role, sites: sites.into() })));
+            assert_eq!(map_names(groups), Some(Rights { role, sites: sites.into() }));
         }
     }
 
     #[test]
     fn an_unmapped_group_grants_nothing() {
-        assert_eq!(map_names(&[]), Ok(None));
-        assert_eq!(map_names(&["lashers", "IT"]), Ok(None));
+        assert_eq!(map_names(&[]), None);
+        assert_eq!(map_names(&["lashers", "IT"]), None);
     }
 
     #[test]
     fn an_unknown_site_never_becomes_all_sites() {
-        assert!(map_names(&["closed"]).is_err());
+        assert_eq!(map_names(&["closed"]), None);
     }
 }

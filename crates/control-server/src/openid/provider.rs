@@ -256,11 +256,13 @@ impl Provider {
             (grant.refresh_token, grant.is_rotating) = (new.secret().clone(), true);
         }
         let subject = SubjectIdentifier::new(grant.subject.clone());
-        if !grant.has_groups_in_id_token {
+        let id_token = tokens.extra_fields().id_token().filter(|_| grant.has_groups_in_id_token);
+        let Some(id_token) = id_token else {
             let user = self.fetch_user_info(&client, &tokens, &subject).await?;
-            return Ok(Some(self.read_groups(user.additional_claims()).unwrap_or_default()));
-        }
-        let Some(id_token) = tokens.extra_fields().id_token() else { return Ok(None) };
+            let groups = self.read_groups(user.additional_claims());
+            // Some providers never put groups there; others omit an empty list.
+            return Ok(groups.or((!grant.has_groups_in_id_token).then(Vec::new)));
+        };
         // The token answers this very request, so a wrong clock must not hide a change of groups.
         let verifier = client.id_token_verifier().set_time_fn(|| SystemTime::UNIX_EPOCH.into());
         let claims = id_token.claims(&verifier, |_: Option<&Nonce>| Ok(())).map_err(to_failure)?;

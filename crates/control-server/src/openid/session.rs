@@ -40,15 +40,21 @@ pub fn create_session(
 ) -> HttpResult<(String, ProviderSession)> {
     let forbid = |message: String| HttpError::new(ErrorCode::Forbidden, message);
     let rights = map_groups(&provider.config.groups, &person.groups, &state.snapshot.topology);
-    let rights = rights.map_err(HttpError::invalid)?.ok_or_else(|| {
+    let rights = rights.ok_or_else(|| {
         forbid(format!(
-            "{:?} has {} groups in the claim {:?}, and none of them has a role here; ask an admin",
+            "{:?} has {} groups in the claim {:?}, and none of them has a role here, at a site that exists; ask an admin",
             person.name,
             person.groups.len(),
             provider.config.groups_claim
         ))
     })?;
-    let name = format!("{ACCOUNT_PREFIX}{}", normalize_spacing(&person.name));
+    let provider_identity = Some(format_identity(provider, &person.grant));
+    // One person keeps one account through a rename, so that its removal ends everything.
+    let mut accounts = state.principals.accounts.values();
+    let name = match accounts.find(|account| account.provider_identity == provider_identity) {
+        Some(account) => account.name.clone(),
+        None => format!("{ACCOUNT_PREFIX}{}", normalize_spacing(&person.name)),
+    };
     let voice_name = quayvox_control::get_browser_user_name(&name);
     if voice_name.chars().count() > MAX_NAME_LENGTH || name.contains(char::is_control) {
         return Err(forbid(format!(
@@ -56,10 +62,10 @@ pub fn create_session(
         )));
     }
     let account = Account {
-        name: state.find_account(&name).map_or(name, |account| account.name.clone()),
+        name,
         role: rights.role.into(),
         sites: rights.sites,
-        provider_identity: Some(format_identity(provider, &person.grant)),
+        provider_identity,
         ..Account::default()
     };
     state.principals.check_provider_identity(&account).map_err(|error| forbid(error.message))?;

@@ -161,16 +161,11 @@ impl Supervisor {
         }
         let is_leader = state.accepts_requests && state.status.is_leader();
         self.leader_since = is_leader.then(|| self.leader_since.unwrap_or_else(Instant::now));
-        if state.accepts_requests && !is_leader {
-            drop(state);
-            self.probe_provider().await;
-        } else if Instant::now() >= self.next_check && state.has_current_credentials() {
-            return !self.check_with_provider(state, is_recorded).await;
-        }
-        true
+        let is_due = Instant::now() >= self.next_check && state.has_current_credentials();
+        !(is_due && self.check_with_provider(state, is_recorded).await)
     }
 
-    /// Lets a follower report an outage too, because a console may follow any node.
+    /// Lets a node that cannot check report an outage too, because a console may follow any node.
     async fn probe_provider(&mut self) {
         let Some(provider) = &self.server.openid else { return };
         if Instant::now() >= self.next_probe {
@@ -195,7 +190,9 @@ impl Supervisor {
             return false;
         };
         if self.record.account.provider_identity != Some(format_identity(provider, &grant)) {
-            self.deny_session("control.openid.issuer has changed".into());
+            if self.leader_since.is_some() {
+                self.deny_session("control.openid.issuer has changed".into());
+            }
             return false;
         }
         let interval = Duration::from_secs(provider.config.check_interval_s);
@@ -204,18 +201,23 @@ impl Supervisor {
             let delay = HANDOVER_DELAY.min(interval);
             let is_owner =
                 is_recorded && self.leader_since.is_some_and(|start| start.elapsed() >= delay);
+            if self.leader_since.is_none() {
+                drop(state);
+                self.probe_provider().await;
+                return false;
+            }
             if !is_owner || !self.confirm_newest_grant().await {
                 return false;
             }
         }
-        self.next_check = Instant::now() + interval;
+        // Nodes rarely check together, in case the provider starts to rotate this token.
+        self.next_check = Instant::now() + interval.mul_f64(rand::random_range(0.5..1.0));
         let (previous_grant, mut account) = (grant.clone(), self.record.account.clone());
         let topology = state.snapshot.topology.clone();
         drop(state);
         let result = provider.refresh_grant(&mut grant).await.and_then(|groups| {
             let Some(groups) = groups else { return Ok(()) };
             let rights = map_groups(&provider.config.groups, &groups, &topology)
-                .map_err(|error| ProviderError::Failed(error.to_string()))?
                 .ok_or_else(|| ProviderError::Denied("no group has a role any more".into()))?;
             (account.role, account.sites) = (rights.role.into(), rights.sites);
             Ok(())

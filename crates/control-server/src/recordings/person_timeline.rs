@@ -12,6 +12,7 @@ use super::channel_selector::{DatedId, format_channel_id};
 use super::route_history::{Transition, find_dated_revision, has_undated_end, iter_transitions};
 use super::timeline::{Incident, create_event, describe_emergency};
 use crate::analysis::to_timestamp;
+use crate::http::{HttpError, HttpResult};
 use crate::state::NodeState;
 
 /// A channel that the person was in.
@@ -135,15 +136,35 @@ fn visit_snapshots(
 }
 
 impl PersonHistory {
-    /// `name` selects the last person who had it in `interval`, or else the one who has it now.
-    pub fn from_audit_log(state: &NodeState, name: &str, interval: &Interval) -> Option<Self> {
+    /// `name` selects the person who had it in `interval`, or else the one who has it now. It may be
+    /// an employee number.
+    pub fn from_audit_log(
+        state: &NodeState,
+        name: &str,
+        interval: &Interval,
+    ) -> HttpResult<Option<Self>> {
         // Resolved once, because a miss reads every user.
         let name = &*NameResolver::new(&state.snapshot).resolve_name(EntityKind::User, name);
-        let mut named = None;
-        visit_snapshots(state, interval, |snapshot, _| {
-            named = find_named_user(snapshot, name).or(named.take());
+        let mut holders = Vec::<(Arc<User>, i64)>::new();
+        visit_snapshots(state, interval, |snapshot, transition| {
+            let user = find_named_user(snapshot, name);
+            let user = user.filter(|user| holders.iter().all(|(holder, _)| holder.id != user.id));
+            holders.extend(user.map(|user| (user, transition.map_or(0, |next| next.time_ms))));
         });
-        let id = named.or_else(|| find_named_user(&state.snapshot, name))?.id;
+        if let [(first, _), (second, time_ms), ..] = &holders[..] {
+            return Err(HttpError::invalid(format!(
+                "{name:?} denotes {:?} before {}, and {:?} afterwards; end or start the interval there",
+                first.build_reference(),
+                to_timestamp(*time_ms),
+                second.build_reference()
+            )));
+        }
+        let user =
+            holders.pop().map(|(user, _)| user).or_else(|| find_named_user(&state.snapshot, name));
+        Ok(user.and_then(|user| Self::follow_user(state, user.id, interval)))
+    }
+
+    fn follow_user(state: &NodeState, id: UserId, interval: &Interval) -> Option<Self> {
         let (records, memberships, changes) = Default::default();
         let mut history = Self {
             records,

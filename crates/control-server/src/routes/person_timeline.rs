@@ -37,7 +37,7 @@ pub async fn read_person_timeline(
     }
     let displaced = block_in_place(|| find_displaced_state(&present, interval.end - 1));
     let state = displaced.unwrap_or(present.clone());
-    let person = block_in_place(|| PersonHistory::from_audit_log(&state, name, &interval));
+    let person = block_in_place(|| PersonHistory::from_audit_log(&state, name, &interval))?;
     let person = person.ok_or_else(|| match present.snapshot.find_user(name) {
         Some(_) => HttpError::new(
             ErrorCode::NotFound,

@@ -58,6 +58,9 @@ fn a_control_node_gets_the_hours_that_only_another_has() {
     cluster.kill_node(&names[2]);
     let history = cluster.run_line("history");
     assert_eq!(history["gaps"].as_array().unwrap().len(), 2, "{history}");
+    cluster.run_line("history --days 90 --csv sites --interval-h 1 --output sites.csv");
+    let text = fs::read_to_string(cluster.get_path("sites.csv")).unwrap();
+    assert!(text.matches(",site-0,site-0,").count() >= 2, "{text}");
 }
 
 #[test]
@@ -82,4 +85,7 @@ fn a_site_limit_hides_another_sites_person_and_channel_in_a_timeline() {
     assert_eq!(collect_field(&timeline["events"], "kind"), ["route_change"; 2]);
     cluster.expect_failure(&build_line("Bo"), 1, "is outside the sites of");
     cluster.expect_failure(&build_line("Carl"), 1, "does not exist");
+
+    cluster.run_lines(&["user add Dora --number 7", "user remove Dora", "user add Eva --number 7"]);
+    cluster.expect_failure(&build_line("7"), 1, r#""7" denotes "Dora (7)" before"#);
 }

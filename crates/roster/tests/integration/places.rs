@@ -37,6 +37,7 @@ fn errors_name_the_row_and_the_cause() {
     for (rows, expected) in [
         ("02:00:5e:10:00,Berth 3,Øst", "row 2: the BSSID must have 12"),
         ("+2005e10000a,Berth 3,Øst", "row 2: the BSSID must have 12"),
+        ("", "the file has no row"),
         (",Berth 3,Øst", "row 2: the BSSID must have 12"),
         ("02005e10000a,,Øst", "row 2: the name must have"),
         ("02005e10000a,Berth 3,Vest", "row 2: the site must be one of [\"Øst\"], got \"Vest\""),

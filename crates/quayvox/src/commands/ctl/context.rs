@@ -109,8 +109,11 @@ impl Context {
     }
 
     pub async fn download_file(&self, request: Request, path: &Path) -> anyhow::Result<()> {
-        let body = self.get_client().send_request(request).await?;
-        write_private_file(path, &body)?;
+        self.save_file(&self.get_client().send_request(request).await?, path)
+    }
+
+    pub fn save_file(&self, body: &[u8], path: &Path) -> anyhow::Result<()> {
+        write_private_file(path, body)?;
         let report = serde_json::json!({ "output": path.to_string_lossy(), "size": body.len() });
         self.print_value(&report, |_| format!("wrote {} bytes to {path:?}", body.len()))
     }

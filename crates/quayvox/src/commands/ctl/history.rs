@@ -10,8 +10,8 @@ use quayvox_api::{Client, Request, parse_end_time, parse_time};
 use super::Context;
 use super::output::{format_optional, format_table, format_time};
 
-/// 90 days of a large cluster take several seconds to read.
-const MIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// 90 days of a large cluster take a minute to read.
+const MIN_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args)]
 pub struct HistoryArguments {
@@ -56,11 +56,12 @@ pub async fn run_command(arguments: HistoryArguments, context: &Context) -> anyh
             .checked_sub(SignedDuration::from_hours(24 * days))?,
     };
     let query = HistoryQuery { from: Some(from), until, site, search, interval_h, time_zone };
+    let client = create_client(context).await?;
     if let Some((table, path)) = csv.zip(output) {
         let request = Request::get(&format!("/v1/history/csv/{table}"));
-        return context.download_file(request.with_query(&query).allow_stale(true), &path).await;
+        let body = client.send_request(request.with_query(&query).allow_stale(true)).await?;
+        return context.save_file(&body, &path);
     }
-    let client = create_client(context).await?;
     let request = Request::get("/v1/history").with_query(&query).allow_stale(true);
     context.print_value(&client.fetch_json(request).await?, format_history)
 }

@@ -13,7 +13,9 @@ from test_incidents import burst_time  # noqa: F401
 
 def test_history_shows_talk_time_peaks_headroom_and_an_outage(console, cluster, crew, talker):
     def find_row(table, name):
-        return next((row for row in cluster.run_ctl("history")[table] if row["name"] == name), None)
+        # Each node samples at its own instants, so this asks the console's.
+        rows = cluster.call_api("/v1/history")[table]
+        return next((row for row in rows if row["name"] == name), None)
 
     talker.send_command("press")
     wait_until(lambda: (row := find_row("channels", crew.channel)) and row["total"]["talk_s"] >= 3)

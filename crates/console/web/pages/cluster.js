@@ -59,7 +59,7 @@ import { hasOutdatedRoutes, store, subscribeTo } from "../store.js";
  */
 /** @typedef {{name: string, headset: number, site: string, device_delay_ms: number, too_slow: boolean}} SlowHeadset */
 /** @typedef {{headset_count: number, too_slow_count: number, slowest: SlowHeadset[]}} SoundDevices */
-/** @typedef {{interval_s: number, sites: SiteQuality[], gaps: Period[], access_points: AccessPoint[], sound_devices: SoundDevices}} Quality */
+/** @typedef {{interval_s: number, sites: SiteQuality[], gaps: Period[], access_points: AccessPoint[], sound_devices?: SoundDevices}} Quality */
 
 /** Further periods are shown on request. */
 const MAX_PERIOD_COUNT = 6;
@@ -235,7 +235,10 @@ function createQualityPanel(signal) {
       ...quality.sites.map((site) => createSiteFigure(site, quality, WINDOWS_S[windowSelect.value])),
     );
     accessPoints.replaceChildren(createAccessPointTable(quality.access_points));
-    soundDevices.replaceChildren(...createSoundDeviceList(quality.sound_devices));
+    // The page may have failed over to a node of the previous release.
+    soundDevices.replaceChildren(
+      ...(quality.sound_devices ? createSoundDeviceList(quality.sound_devices) : []),
+    );
     const gaps = quality.gaps.map(formatPeriod).join(", ");
     gapNote.textContent = gaps && `Shaded: no record ${gaps}, when this control node was not running.`;
   }

@@ -27,6 +27,8 @@ use crate::state::NodeState;
 const DEFAULT_TOKEN_LIFETIME_S: u64 = 24 * 3600;
 const MAX_TOKEN_LIFETIME_S: u64 = 30 * DEFAULT_TOKEN_LIFETIME_S;
 
+const MIN_KEYS_PER_THREAD: usize = 250;
+
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(get_ca_certificate))
@@ -115,8 +117,11 @@ async fn issue_credentials(
         let record = build_record(&tls.certificate, issuer, &policy.trusted)?;
         Ok((describe_headset(user, headset, tls.certificate, tls.private_key), record))
     };
-    let (headsets, records) =
-        block_in_place(|| operations.iter().map(issue_headset).collect::<HttpResult<_>>())?;
+    let issue_chunk = |chunk: &[AddHeadset]| Vec::from_iter(chunk.iter().map(issue_headset));
+    let chunks = block_in_place(|| {
+        quayvox_routing::map_chunks(&operations, MIN_KEYS_PER_THREAD, issue_chunk)
+    });
+    let (headsets, records) = chunks.into_iter().flatten().collect::<HttpResult<_>>()?;
     submit_records(server, records, true).await?;
     if is_retry {
         let operations = summarize_operations(&change.operations);

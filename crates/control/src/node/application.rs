@@ -38,7 +38,7 @@ pub(super) struct Application {
 pub(super) struct AppliedBatch {
     pub state: State,
     pub hashed: HashedSnapshot,
-    /// One for each new revision.
+    /// One for each new revision that may need a signature.
     pub hashes: Vec<RevisionHash>,
     pub position: LogPosition,
     pub keys: Vec<String>,
@@ -57,7 +57,8 @@ fn is_pervasive(delta: &Delta, state: &State) -> bool {
         > MIN_STAGED_SIZE.max(MIN_BYTES_PER_USER * state.snapshot.users.len())
 }
 
-/// Stops early after a command for the node, or at `end_revision`.
+/// Stops early after a command for the node, or at `end_revision`. That one is signed already, so
+/// no peer needs the hash of an earlier one, which is half the cost of a replay.
 fn apply_batch(
     state: State,
     hashed: HashedSnapshot,
@@ -66,6 +67,7 @@ fn apply_batch(
     end_revision: Option<Revision>,
 ) -> AppliedBatch {
     let mut batch = AppliedBatch { state, hashed, remaining: entries, ..AppliedBatch::default() };
+    let mut needs_rebuild = false;
     while let Some(entry) = batch.remaining.pop_front_if(|_| batch.node_command.is_none()) {
         batch.position = LogPosition { term: entry.term, index: entry.index };
         let (base, state) = (batch.state.snapshot.revision, &mut batch.state);
@@ -105,20 +107,32 @@ fn apply_batch(
             let step = (base, state.snapshot.revision);
             let delta =
                 delta.filter(|delta| (delta.get_base_revision(), delta.get_revision()) == step);
-            batch.hashed = match delta {
-                Some(ref delta) if !is_pervasive(delta, state) => {
-                    batch.hashed.hash_successor(state.snapshot.clone())
-                }
-                _ => HashedSnapshot::new(state.snapshot.clone()),
-            };
-            batch.hashes.push(RevisionHash::new(&batch.hashed));
+            needs_rebuild |= delta.as_ref().is_none_or(|delta| is_pervasive(delta, state));
+            let revision = Some(state.snapshot.revision);
             batch.deltas.push(delta);
-            if Some(state.snapshot.revision) == end_revision {
+            if revision >= end_revision {
+                batch.hash_state(std::mem::take(&mut needs_rebuild));
+            }
+            if revision == end_revision {
                 break;
             }
         }
     }
+    if batch.hashed.revision != batch.state.snapshot.revision {
+        batch.hash_state(needs_rebuild);
+    }
     batch
+}
+
+impl AppliedBatch {
+    fn hash_state(&mut self, needs_rebuild: bool) {
+        let snapshot = self.state.snapshot.clone();
+        self.hashed = match needs_rebuild {
+            true => HashedSnapshot::new(snapshot),
+            false => self.hashed.hash_successor(snapshot),
+        };
+        self.hashes.push(RevisionHash::new(&self.hashed));
+    }
 }
 
 impl Application {

@@ -76,9 +76,11 @@ fn is_urgent(request: &Request) -> bool {
 
 impl LargeRequests {
     pub fn is_large(request: &Request) -> bool {
-        use Command::{Change, RunScheduled, Schedule};
-        matches!(request.command, Some(Change(_) | RunScheduled(_) | Schedule(_)))
-            && (MIN_STAGED_SIZE..=MAX_REQUEST_SIZE).contains(&request.encoded_len())
+        use Command::{Change, RecordCertificates, RunScheduled, Schedule};
+        matches!(
+            request.command,
+            Some(Change(_) | RunScheduled(_) | Schedule(_) | RecordCertificates(_))
+        ) && (MIN_STAGED_SIZE..=MAX_REQUEST_SIZE).contains(&request.encoded_len())
     }
 
     pub fn delay_request(

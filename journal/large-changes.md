@@ -44,6 +44,7 @@ all its checks. A prepared change is only a cache: two property tests compare it
 | A relay appends a large delta without compacting its database, and encodes its snapshot in a job | Write: 220 to 37 ms |
 | A checkpoint waits 1 s after a large entry | Its 200 ms write no longer adds to the commit's |
 | A fixed `M_MMAP_THRESHOLD` | Peak memory, quiet: 559 to 392 MB. It gained nothing at 9,000 users ([control-state.md](control-state.md)) |
+| A roster's names are resolved on several threads | The roster, quiet: 1.7 to 1.45 s |
 | Also `M_ARENA_MAX=2` | 349 MB, but 3,300 instead of 5,100 changes a second. Not kept |
 
 ## 20,000 moves in 10 s
@@ -55,6 +56,9 @@ TCP puts the writes that wait for the window into one segment. With that modelle
 Then only 96.5% of speech was on time, in the simulator too, against 99.9% in 0.2.1. A busy control node bundles 100 moves into each update, and
 a relay took each bundle for a roster, whose views it [spreads over 300 ms](view-delivery.md). That protects an access point from a burst, but
 a stream has no quiet time to spread into. After 125 ms of such bundles, their changes now count singly.
+
+The simulator then meets the scenario's targets. Real processes do not: 97.2% is on time, and the p99 to effect rose from 433 to 1,363 ms (one quiet run each).
+The 13 servers share about 11 hardware threads there, so CPU is the likely limit. That is not confirmed.
 
 ## Failures
 
@@ -68,3 +72,8 @@ a stream has no quiet time to spread into. After 125 ms of such bundles, their c
 - The commit is linear in the change, for the version and the hash; design D removes that.
 - A checkpoint or a relay's snapshot is one write, of 200 ms at 90,000 users, and a mute's write waits for it.
 - Removals, renames and enrolments are not prepared.
+- In `limits/large-batch` on real processes, the slowest mute takes 915 ms. A safety-critical view lists all 800 offline speakers, which is 25 KB for each headset,
+  and a relay's coordinator visits every member to refresh it.
+- With staged batches, the crowded cell of random seed 770108 collapses 9 s after the last batch, and passes without them. The cause is not known; no promise is violated.
+
+[Results](../docs/results.md#control-group) has the final figures.

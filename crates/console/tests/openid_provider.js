@@ -14,6 +14,7 @@ const DEFAULT_SETTINGS = {
   people: {},
   clock_offset_s: 0,
   has_groups_in_id_token: false,
+  refreshes_id_token: true,
   has_single_use_tokens: false,
   issues_refresh_tokens: true,
   token_endpoint_status: 0,
@@ -100,6 +101,11 @@ function createProvider() {
         claims: () => ({ sub, preferred_username: person.name, groups: person.groups }),
       };
     },
+  });
+  provider.use(async (context, next) => {
+    await next();
+    if (context.oidc?.params?.grant_type === "refresh_token" && !settings.refreshes_id_token)
+      delete context.body.id_token;
   });
   const countGrant = ({ oidc }) =>
     log[oidc.params.grant_type === "refresh_token" ? "refresh_count" : "code_count"]++;

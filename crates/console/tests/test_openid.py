@@ -111,11 +111,19 @@ def pause_majority(cluster):
     return pause_processes(*(node["pid"] for node in cluster.control_nodes[1:]))
 
 
-@pytest.mark.parametrize("has_groups_in_id_token", [False, True])
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {},
+        {"has_groups_in_id_token": True},
+        {"has_groups_in_id_token": True, "refreshes_id_token": False},
+    ],
+    ids=["userinfo", "ID token", "first ID token only"],
+)
 def test_groups_decide_the_rights_throughout_a_session(
-    port, provider, subject, open_sign_in, has_groups_in_id_token
+    port, provider, subject, open_sign_in, settings
 ):
-    provider.change_settings(has_groups_in_id_token=has_groups_in_id_token)
+    provider.change_settings(**settings)
     console = open_sign_in()
     token = sign_in(console, subject)
     expect(console.page.locator(".account")).to_have_text(f"sso:{subject} (dispatcher, site-0)")

@@ -16,9 +16,15 @@ pub(crate) fn compute_active_relay_count(user_count: usize) -> usize {
     (user_count.div_ceil(USERS_PER_RELAY) + 1).max(MIN_ACTIVE_RELAY_COUNT)
 }
 
-/// Sorts by rendezvous score, except that each room has one turn before any room has another.
+/// Sorts by rendezvous score and `alternate_rooms`, with draining relays last.
 fn sort_by_rendezvous(relays: &mut Vec<&Node>, key: u64) {
     relays.sort_by_key(|node| (node.draining, Reverse(compute_rendezvous_score(key, node.id))));
+    alternate_rooms(relays);
+    relays.sort_by_key(|node| node.draining);
+}
+
+/// Reorders `relays` so that each room has one turn before any room has another.
+pub fn alternate_rooms(relays: &mut Vec<&Node>) {
     if relays.iter().all(|node| node.room.is_none()) {
         return;
     }
@@ -26,10 +32,10 @@ fn sort_by_rendezvous(relays: &mut Vec<&Node>, key: u64) {
     let mut turns = Vec::from_iter(relays.drain(..).map(|node| {
         let count = room_counts.entry(node.get_room_key()).or_default();
         *count += 1;
-        (node.draining, *count, node)
+        (*count, node)
     }));
-    turns.sort_by_key(|(is_draining, turn, _)| (*is_draining, *turn));
-    relays.extend(turns.into_iter().map(|(_, _, node)| node));
+    turns.sort_by_key(|(turn, _)| *turn);
+    relays.extend(turns.into_iter().map(|(_, node)| node));
 }
 
 impl Topology {

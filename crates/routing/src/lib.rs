@@ -35,7 +35,7 @@ mod user_rights;
 mod view;
 mod view_summary;
 
-pub use active_relays::MIN_ACTIVE_RELAY_COUNT;
+pub use active_relays::{MIN_ACTIVE_RELAY_COUNT, alternate_rooms};
 pub use addresses::AddressError;
 pub use alert_channel::{AlertChannelUpdate, AlertChannels, AlertSlices};
 pub use content::{ContentHash, HashedSnapshot};

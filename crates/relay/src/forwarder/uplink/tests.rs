@@ -1,4 +1,4 @@
-//! The panic boundary around a headset's datagram.
+//! Datagrams that no session can process.
 
 use quayvox_protocol::confinement::{enable_confinement, get_confined_panic_count};
 use quayvox_protocol::datagram::{DatagramWriter, Link, Ping, Record, SessionAddress};
@@ -63,4 +63,18 @@ fn a_panic_on_a_headsets_datagram_costs_only_its_session() {
     // Its removal needs the session, to find the channels that list it.
     assert!(forwarder.table.sessions[1].is_some());
     assert_eq!(forwarder.poll_transmit(now, &mut buffer).unwrap().destination, get_address(0));
+}
+
+#[test]
+fn a_session_of_a_worker_that_no_longer_exists_gets_a_reset() {
+    let (now, node) = (LocalTime::MIN_START, NodeId(1));
+    let config = RelayConfig::new(node, SimulatedKeyring::new(Signer::Relay(node)));
+    let mut forwarder = Forwarder::new(&config, 0, now);
+    let keys = VoiceKeys { send: [1; 16], receive: [1; 16] };
+    let mut link = Link::new(&keys, SessionAddress { worker: 1, index: 0 });
+    let mut buffer = [0; MAX_DATAGRAM_SIZE];
+    let length = link.seal(now, DatagramWriter::new(&mut buffer));
+    forwarder.handle_datagram(now, ([192, 0, 2, 1], 1000).into(), &mut buffer[..length]);
+    let length = forwarder.poll_transmit(now, &mut buffer).unwrap().length;
+    assert_eq!(buffer[..length], quayvox_protocol::datagram::SESSION_RESET);
 }

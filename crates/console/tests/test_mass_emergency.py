@@ -55,6 +55,14 @@ def test_console_acknowledges_the_listed_emergencies_of_one_place(browser, emerg
             assert count_senders(cluster) == {"site-1": 3, "site-0": 1}
             expect(console.attention.get_by_role("alert")).to_have_count(4)
 
+            cluster.run_ctl("alert", "acknowledge", "--place=site-1")
+            cluster.run_ctl("alert", "acknowledge", "--place=site-0")
+            expect(console.attention).to_contain_text("Emergency of Latecomer: acknowledged by")
+            group = console.attention.get_by_role("group", name="acknowledged at site-0")
+            expect(group).to_contain_text("7 emergencies at site-0")
+            group.get_by_role("button", name="Dismiss").click()
+            expect(group).to_have_count(0)
+
 
 def test_api_and_ctl_acknowledge_a_group_whole_or_not_at_all(emergencies):
     cluster, _ = emergencies

@@ -30,6 +30,8 @@ import { publishUpdate } from "./store.js";
 
 /** Up to this many open, or acknowledged, emergencies are not grouped. */
 export const MAX_UNGROUPED_COUNT = 8;
+/** These keep their rows, so that a dispatcher sees the result of an acknowledgement. */
+const LATEST_ACKNOWLEDGED_COUNT = 3;
 const MAX_NAME_COUNT = 3;
 /** An expanded group shows this many of its oldest emergencies. */
 const MAX_EXPANDED_COUNT = 50;
@@ -45,6 +47,11 @@ const getLatestAlert = ({ alerts }) => alerts[alerts.length - 1];
 /** @type {(emergency: Emergency) => string} */
 const getSenderName = (emergency) => getLatestAlert(emergency).user_name;
 
+/** @type {(left: Emergency, right: Emergency) => number} */
+const compareAcknowledgements = (left, right) =>
+  Date.parse(getLatestAlert(left).acknowledged_at ?? "") -
+  Date.parse(getLatestAlert(right).acknowledged_at ?? "");
+
 /** @type {(emergency: Emergency) => string} */
 const getGroupKey = (emergency) =>
   `${emergency.isOpen ? "open" : "acknowledged"} at ${getPlace(getLatestAlert(emergency))}`;
@@ -56,9 +63,12 @@ const getGroupKey = (emergency) =>
  */
 export function groupEmergencies(emergencies) {
   const openCount = emergencies.filter(({ isOpen }) => isOpen).length;
+  const acknowledged = emergencies.filter(({ isOpen }) => !isOpen);
+  const isCrowded = acknowledged.length > MAX_UNGROUPED_COUNT;
+  const latest = acknowledged.sort(compareAcknowledgements).slice(-LATEST_ACKNOWLEDGED_COUNT);
   /** @type {(emergency: Emergency) => boolean} */
-  const isGrouped = ({ isOpen }) =>
-    (isOpen ? openCount : emergencies.length - openCount) > MAX_UNGROUPED_COUNT;
+  const isGrouped = (emergency) =>
+    emergency.isOpen ? openCount > MAX_UNGROUPED_COUNT : isCrowded && !latest.includes(emergency);
   groupMembers = groupItems(emergencies, (item) => (isGrouped(item) ? getGroupKey(item) : item.key));
   return [...groupMembers].flatMap(([key, members]) => {
     if (members.length === 1) return members;

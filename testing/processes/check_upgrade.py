@@ -138,13 +138,17 @@ class Upgrade:
         )
 
     def check_emergencies(self):
-        """A dispatcher hears one emergency at a time, so each sender's microphone closes before
-        the next sender's press."""
-        dispatcher = self.headsets["Dora"]
-        for sender in (self.headsets[name] for name in ("Eve", "Finn")):
-            start = time.time()
+        """Two are open together. The dispatcher hears the second once the first is silent."""
+        dispatcher, senders = (
+            self.headsets["Dora"],
+            [self.headsets[name] for name in ("Eve", "Finn")],
+        )
+        for sender in senders:
             sender.run_command("emergency")
-            time.sleep(2)
+            time.sleep(0.5)
+        for sender in senders:
+            start = time.time()
+            time.sleep(1.5)
             sender.run_command("mode off")
             sender.run_command("mode ptt")
             if sender.name not in dispatcher.get_status()["emergencies"]:

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use quayvox_routing::{ChannelId, UserId};
 
+use crate::analysis::model::{Right, RoutingModel};
 use crate::analysis::statistics::Violations;
 use crate::history::{BurstRecord, CaptureRun, DeviceKind, History, StoredBurst};
 use crate::report::ViolationKind::Recording;
@@ -15,14 +16,19 @@ const MAX_PLAY_DELAY_US: u64 = 500_000;
 /// A client may take this long to notice a failed earpiece.
 const MAX_DETECTION_US: u64 = 1_200_000;
 
-pub fn check_recording(history: &History, violations: &mut Violations) {
+pub fn check_recording(history: &History, model: &RoutingModel, violations: &mut Violations) {
     let Some(recording) = &history.recording else { return };
     let channels = &history.population.channels;
     let is_recorded = |id| channels.iter().any(|channel| channel.id == id && channel.recorded);
     // An emergency is recorded if a channel of its sender is. A scenario's groups may differ in that.
     let is_always_recorded = channels.iter().all(|channel| channel.recorded);
     let must_store = |id: ChannelId| is_recorded(id) || id.is_alert() && is_always_recorded;
-    let may_store = |id: ChannelId| is_recorded(id) || id.is_alert();
+    let has_recorded_channel = |user| {
+        let mut spans = model.get_spans(user).iter();
+        spans.any(|span| matches!(span.right, Right::Listen(id) if is_recorded(id)))
+    };
+    let may_store =
+        |id: ChannelId| is_recorded(id) || id.get_alert_sender().is_some_and(has_recorded_channel);
     let mut streams = BTreeMap::<_, Vec<(usize, &StoredBurst)>>::new();
     for (index, burst) in recording.bursts.iter().enumerate() {
         streams.entry((burst.talker, burst.stream)).or_default().push((index, burst));

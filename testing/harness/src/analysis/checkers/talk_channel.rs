@@ -7,8 +7,12 @@ use crate::analysis::statistics::Violations;
 use crate::history::{HeadsetRecord, History, TalkEvent};
 use crate::report::ViolationKind::WrongChannel;
 
+/// 10 s, and slack for the last frame of each interruption and for a late timer.
+const MAX_EMERGENCY_FRAME_COUNT: usize = 540;
+
 pub fn check_talk_channels(history: &History, model: &RoutingModel, violations: &mut Violations) {
     for record in &history.headsets {
+        check_open_microphone(record, violations);
         let mut checker =
             TalkChecker { history, model, record, intent: None, announced: None, target: None };
         for (index, event) in record.talk_events.iter().enumerate() {
@@ -18,6 +22,30 @@ pub fn check_talk_channels(history: &History, model: &RoutingModel, violations: 
                     format!("user {}, talk event {index}: {reason}", record.user)
                 });
             }
+        }
+    }
+}
+
+/// Each press opens the microphone for 10 s in all, and none is open before the first.
+fn check_open_microphone(record: &HeadsetRecord, violations: &mut Violations) {
+    let presses = &record.emergencies.presses;
+    let mut frame_counts = vec![0; presses.len() + 1];
+    for burst in record.bursts.iter().filter(|burst| burst.channel.is_alert()) {
+        for run in &burst.captures {
+            for index in run.first_frame_index..run.first_frame_index + run.frame_count {
+                let end = burst.get_capture_time(index + 1);
+                frame_counts[presses.partition_point(|time| *time <= end)] += 1;
+            }
+        }
+    }
+    for (press_count, frame_count) in frame_counts.into_iter().enumerate() {
+        if frame_count > press_count.min(1) * MAX_EMERGENCY_FRAME_COUNT {
+            violations.record_violation(WrongChannel, || {
+                let user = record.user;
+                format!(
+                    "user {user} sent {frame_count} emergency frames after {press_count} presses"
+                )
+            });
         }
     }
 }
@@ -51,9 +79,9 @@ impl TalkChecker<'_> {
                 return self.check_successor(channel, revision);
             }
             TalkEvent::BurstStarted => self.target = self.announced,
+            // `check_open_microphone` bounds these.
             TalkEvent::Sent { channel }
-                if channel == ChannelId::from_alert_sender(self.record.user)
-                    && !self.record.emergencies.presses.is_empty() => {}
+                if channel == ChannelId::from_alert_sender(self.record.user) => {}
             TalkEvent::Sent { channel } if Some(channel) != self.target => {
                 return Err(format!("sent on channel {channel}, but announced {:?}", self.target));
             }

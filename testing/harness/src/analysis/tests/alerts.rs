@@ -120,3 +120,13 @@ fn an_emergency_is_not_heard_by_an_outsider_or_after_a_mute() {
     assert_eq!(count_unrouted(NONMEMBER, false), 10);
     assert_eq!(count_unrouted(LOCAL_LISTENER, true), 10);
 }
+
+#[test]
+fn a_microphone_opens_only_after_a_press() {
+    for (press_frame_index, expected) in [(0, 0), (100, 1)] {
+        let mut history = build_silent_history();
+        play_emergency(&mut history, [TALKER, LOCAL_LISTENER], 0..0);
+        history.get_headset(TALKER).emergencies.presses.push(get_time(press_frame_index));
+        assert_eq!(analyze(&history).violations[&ViolationKind::WrongChannel], expected);
+    }
+}

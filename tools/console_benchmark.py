@@ -12,6 +12,8 @@ import argparse
 import cmath
 import json
 import operator
+import os
+import secrets
 import subprocess
 import tempfile
 import time
@@ -41,6 +43,7 @@ SCENARIO = REPOSITORY / "scenarios/shift-change.toml"
 # The warm-up, and the start of the scenario's 30 s with the most moves.
 PEAK_START_S = 12
 REVOCATION_COUNT = 10
+COORDINATOR_ADDRESS = "127.0.0.1:7500"
 # 5 ms of 2,400 Hz, sampled at 48 kHz.
 TONE_BLOCK = [cmath.rect(1, cmath.tau * index / 20) for index in range(240)]
 
@@ -82,7 +85,16 @@ def measure_shift_change(directory: Path, user_count: int, options: list[str]) -
 
 def measure_large_board(directory: Path, options: list[str]) -> dict[str, Any]:
     scenario = REPOSITORY / "tools/large_board.toml"
-    with launch_browser() as browser, run_load_test(directory, options, scenario) as (cluster, _):
+    # One process may not have a file descriptor for each of 25,000 headsets.
+    os.environ["QUAYVOX_LOADTEST_SECRET"] = secrets.token_hex(16)
+    options = ["--workers=2", f"--listen={COORDINATOR_ADDRESS}", *options]
+    join_command = [QUAYVOX, "loadtest", f"--join={COORDINATOR_ADDRESS}"]
+    with (
+        launch_browser() as browser,
+        run_process(*join_command, "--min-port=20000", "--max-port=20999"),
+        run_process(*join_command, "--min-port=21000", "--max-port=21999"),
+        run_load_test(directory, options, scenario) as (cluster, _),
+    ):
         time.sleep(PEAK_START_S)
         benchmark = Benchmark(cluster, browser)
         benchmark.measure_board()
@@ -99,7 +111,7 @@ def measure_mass_emergency(directory: Path, options: list[str]) -> dict[str, Any
     with launch_browser() as browser, run_load_test(directory, options, scenario) as (cluster, _):
         benchmark = Benchmark(cluster, browser)
         with benchmark.open_board() as page:
-            page.locator(".alert").first.wait_for()
+            page.locator(".attention .alert").first.wait_for()
             benchmark.measure_frames(page, duration_s=12)
             open_count = len(cluster.call_api("/v1/alerts"))
             benchmark.measure_group_acknowledgement(page)

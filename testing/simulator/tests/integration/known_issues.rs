@@ -182,23 +182,6 @@ fn hidden_talkers_lose_no_half_second_of_speech_to_collisions() {
     });
 }
 
-#[test]
-fn several_changes_within_a_second_make_no_speech_late_in_a_full_cell() {
-    let overrides = [
-        "duration_s=5",
-        "population.online_users=30",
-        "channel_groups.team.channel_count=7",
-        "channel_groups.team.member_count=30",
-        "channel_groups.team.active_talkers=4.7",
-        "channel_groups.dispatch.member_count=30",
-        "events=[{at_s=3, action='move_users', group='dispatch', count=3, over_s=0.8}, \
-         {at_s=3, action='mute_users', count=1, for_s=0}]",
-    ];
-    check_seeds("limits/one-dispatch-change", 1..=6, &overrides, |_, report| {
-        assert_on_time(report, report.timeline[3].on_time_percent);
-    });
-}
-
 /// Returns the overrides for a cell of `count` headsets in crews of four.
 fn size_cell(count: u32) -> [String; 6] {
     [

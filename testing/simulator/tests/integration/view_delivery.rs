@@ -67,3 +67,23 @@ fn moves_reach_a_large_channel_over_lossy_links() {
     ];
     assert_targets(&run_briefly("large-channel-moves", MOVES, &overrides), 99.9, 150.0);
 }
+
+#[test]
+fn several_changes_within_a_second_make_no_speech_late_in_a_full_cell() {
+    let overrides = [
+        "duration_s=5",
+        "population.online_users=30",
+        "channel_groups.team.channel_count=7",
+        "channel_groups.team.member_count=30",
+        "channel_groups.team.active_talkers=4.7",
+        "channel_groups.dispatch.member_count=30",
+        "events=[{at_s=3, action='move_users', group='dispatch', count=3, over_s=0.8}, \
+         {at_s=3, action='mute_users', count=1, for_s=0}]",
+    ];
+    for seed in 1..=6 {
+        let seed = format!("seed={seed}");
+        let report =
+            run_scenario("limits/one-dispatch-change", &[&overrides[..], &[&seed]].concat());
+        assert!(report.timeline[3].on_time_percent >= Some(99.0), "{}", report.format_summary());
+    }
+}

@@ -9,6 +9,8 @@ There were three causes:
 2. `explain` decoded the whole log to list a user's changes, and `undo` did so twice, to look for renames and for repeated operations.
 3. If the user had changed since, `undo` replayed every later change, to see whether one had touched the same membership.
 
+[Results](../docs/results.md#a-full-audit-log) has the times before and after. The background thread costs about 3 s of CPU time for a full log; in a load test of very large batches it took a tenth of all CPU time.
+
 ## Snapshots
 
 | Option | Result |

@@ -58,3 +58,20 @@ buttons: its count changes 20 times a second, and a button that is replaced betw
 
 The first run had a p99 of 1.9 s with idle relays. The scheduler drew senders with replacement, so 2,000 presses came from about 1,400 users, and a headset defers a second
 press by up to 2 s while the first one's siren sounds. It now draws 2,000 different users, which is the heavier load.
+
+With voice, the load test sized its threads from a warm-up that has no open microphone, and 28% of its timers were late. Sized from the scenario, 13% still are, so the
+real processes have no valid run with 2,000 talkers yet. [Results](../docs/results.md#mass-emergencies) has the figures. The siren's median of 32 ms is 4 ms in the simulator; I take the rest for the
+coordinator's limit on wake-ups, but have not measured that.
+
+## The console
+
+These are from a development build on five cores of a busy machine, so they are not in the results. `console_benchmark.py large-board` did not connect its 25,000 headsets there within 150 s.
+
+| Case | First view: median; worst, ms | From a mute's request until it is shown | Longest frame |
+| --- | --- | --- | --- |
+| 90,000 users on real nodes; 25,000 online, with 300 changes of presence and 100 moves a second, added to the stream in the page | 715; 834 | 66; 108 | 59 |
+| `large-board` with 4,000 real headsets, across the modelled WAN | 1,596; 1,944 | 184; 306, of which the request on a new connection took 152; 237 | 67 |
+| `mass-emergency`, with 2,000 open | 662 | | 33; a group's acknowledgement took 201 |
+
+The page already met its targets in the first case, so the changes were on the control node: it finds changed presence from the difference between two session maps, instead of listing every
+online user 20 times a second, and compresses the stream, whose first message has 3.3 MB. Neither gain was measured by itself.

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{Opened, Record, SessionMode};
+use quayvox_protocol::datagram::{FRAME_DURATION, Opened, Record, SessionMode};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::NodeId;
 use rand::RngExt;
@@ -85,6 +85,10 @@ impl Connections {
             }
         } else {
             let is_first = now - self.noticed_at >= NOTICE_LIFETIME;
+            if now - self.link.datagram_at < FRAME_DURATION {
+                // The next notice shows whether that datagram was the last.
+                return;
+            }
             (self.noticed_at, self.fallback_allowed_at) = (now, now);
             // The headsets of a cell get their notices together, so only a lossy link repeats its pings.
             let duration = VERIFICATION_MARGIN * self.get_plan().has_measured_loss.into();
@@ -119,7 +123,8 @@ impl Connections {
         }
         let mut verified_at = self.noticed_at;
         for RelaySession { path, .. } in self.iter_active().filter(|session| !session.is_draining) {
-            let since = path.unanswered_since?;
+            // Its ping may have collided while its frames arrive.
+            let since = path.unanswered_since?.max(path.datagram_at);
             let round_trip = path.get_recent_round_trip().max(self.get_plan().round_trip.p90);
             let round_trip = round_trip.min(NOTICE_LIFETIME / 2);
             if !path.has_failed() {

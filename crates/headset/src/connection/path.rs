@@ -123,7 +123,8 @@ impl Path {
     }
 
     pub(super) fn record_failure(&mut self, now: LocalTime) {
-        self.next_ping_at = now + PING_INTERVAL;
+        // The verdict may be wrong, and this ping follows the rush of the failover.
+        self.next_ping_at = now + SILENCE_TIMEOUT / 2;
         self.consecutive_miss_count = MAX_MISS_COUNT;
     }
 

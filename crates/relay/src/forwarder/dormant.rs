@@ -166,10 +166,22 @@ impl Forwarder {
         at_site.map(|(index, _)| index).collect()
     }
 
+    /// Returns whether watched relays of two sites have just fallen silent, and all others too. The
+    /// fault is then more likely this relay's.
+    fn is_cut_off(&self, now: LocalTime, watches: &BTreeMap<NodeId, Watch>) -> bool {
+        let indices = watches.keys().filter_map(|node| self.trunks.find_index(*node));
+        let trunks = indices.map(|index| &self.trunks.trunks[index]);
+        let recent = trunks.filter(|trunk| trunk.detector.get_silence(now) < MIN_STEADY_DURATION);
+        let first_site = recent.clone().next().map(|trunk| trunk.remote_site);
+        recent.clone().any(|trunk| Some(trunk.remote_site) != first_site)
+            && recent.clone().all(|trunk| trunk.detector.get_silence(now) > KEEP_ALIVE_INTERVAL * 2)
+    }
+
     /// Publishes each change of a watched relay's silence.
     pub(super) fn check_watches(&mut self, now: LocalTime) {
         let mut watches = std::mem::take(&mut self.dormant.watches);
         let mut check_at = now + SILENCE_TIMEOUT;
+        let is_cut_off = self.is_cut_off(now, &watches);
         watches.retain(|&node, watch| {
             let indices = self.find_watched_trunks(node);
             let trunks = indices.iter().map(|index| &self.trunks.trunks[*index]);
@@ -186,7 +198,7 @@ impl Forwarder {
                 let steady_since = std::mem::replace(&mut watch.steady_since, now);
                 is_kept
                     && !is_line_limited
-                    && (was_silent || now - steady_since >= MIN_STEADY_DURATION)
+                    && (was_silent || now - steady_since >= MIN_STEADY_DURATION && !is_cut_off)
             };
             if is_silent != was_silent {
                 self.set_relay_silence(now, node, is_silent);

@@ -6,7 +6,10 @@ use crate::support::run_scenario;
 
 /// Kills `relay_count` relays of the first site at once.
 fn run_crash(name: &str, relay_count: usize) -> Report {
-    let events = vec!["{at_s=2, action='kill_relay', site=0}"; relay_count].join(", ");
+    run_events(name, &vec!["{at_s=2, action='kill_relay', site=0}"; relay_count].join(", "))
+}
+
+fn run_events(name: &str, events: &str) -> Report {
     let overrides = [
         "warm_up_s=3",
         "duration_s=5",
@@ -61,4 +64,13 @@ fn the_stalls_of_a_lone_relay_cause_at_most_one_fallback() {
         run_scenario("slow-relay", &["duration_s=10", "cluster.relays_per_site=1", events]);
     // Each of the site's 50 headsets may leave and return once.
     assert!(report.failover_count <= 100, "{}", report.format_summary());
+}
+
+#[test]
+fn a_relay_that_is_cut_off_from_the_others_draws_no_headset() {
+    let event = "{at_s=2, action='isolate_relay', from='relays', site=0, for_s=1}";
+    let report = run_events("two-of-three", event);
+    assert_silence(&report, 200.0);
+    // Only the third of the site whose primary it is may leave it.
+    assert!(report.failover_count <= 80, "{}", report.format_summary());
 }

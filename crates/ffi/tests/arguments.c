@@ -46,6 +46,13 @@ int main(int argument_count, char **arguments) {
         assert(quayvox_get_deadline(headset, &now_us) == 0 && now_us < 10000000);
     assert(datagram.destination.ip[0] == 127 && !datagram.destination.is_ipv6);
     assert(datagram.uses_link[0] && !datagram.uses_link[1] && datagram.length > 0);
+    /* The first datagram is a line probe. Its reply differs in one bit of the session index. */
+    assert(!datagram.is_best_effort);
+    datagram.bytes[5] ^= 1;
+    assert(quayvox_handle_datagram(headset, now_us, &datagram.destination, datagram.bytes, datagram.length) == 0);
+    while (quayvox_poll_datagram(headset, now_us, &datagram) == 0)
+        assert(quayvox_get_deadline(headset, &now_us) == 0 && now_us < 10000000);
+    /* The handshake follows. */
     assert(datagram.is_best_effort);
 
     const quayvox_address *source = &datagram.destination;

@@ -28,6 +28,8 @@ const CELL_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
 const CELL_HEADSET_COUNTS: [u32; 2] = [5, 40];
 /// A relay has time for a handshake this often.
 const RELAY_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(2);
+/// On a congested link, only a missing active session is dialled, in one of this many turns.
+const CONGESTED_TURN_COUNT: u64 = 4;
 
 impl Connections {
     pub(super) fn has_live_session(&self, now: LocalTime) -> bool {
@@ -250,7 +252,10 @@ impl Connections {
         let turn_at = self.turn_at.map_or(next_turn, |time| time.min(next_turn));
         if (turn_at <= now || is_starting) && now >= self.rests_until {
             let is_busy = self.relays.iter_attempts().any(|(_, relay, _)| relay.is_pending(now));
-            if !is_busy && (is_starting || !self.link.is_congested()) {
+            let turn_index = (now.as_micros() + phase) / period + self.ping_phase_micros;
+            let ignores_congestion = turn_index.is_multiple_of(CONGESTED_TURN_COUNT)
+                && candidates.iter().any(|(_, mode)| *mode == SessionMode::Active);
+            if !is_busy && (is_starting || ignores_congestion || !self.link.is_congested()) {
                 self.search = Some(Search::new(now, false));
             }
         }

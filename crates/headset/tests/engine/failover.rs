@@ -390,6 +390,28 @@ fn handshakes_use_only_the_link_on_which_a_relay_answers() {
 }
 
 #[test]
+fn a_link_that_stays_congested_regains_its_standby() {
+    let mut testbed = Testbed::start(2);
+    let get_status = |testbed: &Testbed| testbed.clients[TALKER].engine.get_status(testbed.now);
+    let congest_link = |testbed: &mut Testbed, duration_s| {
+        for (delay_ms, duration_millis) in [(0.2, 700), (60.0, 300)].repeat(duration_s) {
+            testbed.clients[TALKER].profile = create_clean_link(delay_ms);
+            testbed.advance_millis(duration_millis);
+        }
+        assert!(get_status(testbed).link.congestion >= CongestionLevel::Congested);
+    };
+    testbed.advance_millis(20_000);
+    testbed.press_talk(LISTENER);
+    congest_link(&mut testbed, 20);
+    testbed.kill_relay(0);
+    congest_link(&mut testbed, 5);
+    assert_eq!(get_status(&testbed).standby, None);
+    testbed.start_relay(0);
+    congest_link(&mut testbed, 30);
+    assert!(get_status(&testbed).standby.is_some());
+}
+
+#[test]
 fn earlier_congestion_does_not_delay_a_fallback() {
     for (index, clean_delay_ms) in [(TALKER, 0.2), (TALKER, 2.0), (LISTENER, 0.2), (LISTENER, 2.0)]
     {

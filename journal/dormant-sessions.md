@@ -28,7 +28,18 @@ cost no airtime. Its notice also tells a dead site from a Wi-Fi outage, which wa
 
 ## Each phase, when a site loses both relays
 
-PHASES
+Real processes on a busy machine, with a round trip of 40 ms between the sites and 5% loss on the headsets' links.
+Times are in ms after the relays were killed. The rows in italics follow from the timers and the round trip, and were not measured.
+
+| Phase | 0.2.1 | Dormant sessions |
+| --- | --- | --- |
+| The failure is detected | *The headset pings after 140 ms, probes, and waits for 225-450 ms of silence at its site* | *80-100: a relay hears no trunk for 60 ms, and its notice crosses the line* |
+| The headset acts | 444-468: the handshake starts | *100-120: one ping to each relay goes unanswered, and another activates the session* |
+| The relay forwards | 532-566: attached, with the clock and the view still to come | *120-140* |
+| Audio resumes; median (range) of 18 | 792 (684-941) | 241 (223-253) |
+| The listener's gap; the same | 728 (598-881) | 119 (96-198) |
+
+The handshake's times are the medians of two earlier series. The time at which audio resumes includes that of the kills, and the playout delay. In a second series of 24, the gaps were 750 (560-979) and 119 (61-182) ms.
 
 ## Each change
 
@@ -44,6 +55,7 @@ Simulated, with sites of about 170 headsets unless the row says otherwise.
 | A relay requests a lost frame after the jitter, not after a round trip across the line; and one late session does not limit a line. The same | 98.7-98.9% | 99.0-99.3% |
 | A starting headset dials its second relay after 30 ms. `shift-crash` | 100-180 ms | 100-120 ms |
 | A session that is silent for 15 s becomes dormant and does not end. An outage of 20 s, frames missed after it | 67 | At most 5 |
+| A relay that loses its trunks to two sites at once sends no notice, and a headset that still gets datagrams ignores one. A relay is cut from the others for 1 s, 300 headsets | 280-940 ms, 130 failovers | 140-300 ms, 15-20 |
 
 ## A slow line
 
@@ -67,11 +79,14 @@ On real processes, over 150 s, an idle headset sends 3.36 datagrams a second wit
 - "A dormant session needs frequent pings for its clock." The notice gives the activating ping a fresh echo. Old echoes did harm, and are not sent.
 - "After a reset, wait for the pings to fail." The notice then won the race, and a relay's quick restart cost 740 ms of late speech through the other site.
 - "A relay that drains closes its connections." That close can be lost, and its headsets then missed its return for 20 s.
+- "A congested link can do without its standby until the congestion ends." Under 5% loss, talkers on a busy host stayed congested, and had no standby for 90 s.
 - Tests that start speech as soon as the last headset is ready had measured cells that were still in the congestion level of their start. With 8 s of idle time first,
   and no dormant session, `hidden-crash-small` collapsed at the first speech in 1 of 8 seeds. Over 12 seeds it plays 94.7% with dormant sessions and 94.8% without.
 
 ## What is still in the way
 
 - A headset that started, or whose relay restarted, less than a few turns ago has no dormant session yet, and needs a search and a handshake: about 0.5 s.
-- A relay that stalls, or that loses only its headsets, causes no notice. Nor does a line that is already limited. The search then takes 0.5 to 0.8 s.
+- A relay that loses only its headsets causes no notice. Nor does a line that is already limited. The search then takes 0.5 to 0.8 s.
+- For 60 s after a relay's stall, its notice takes 160 ms, not 60.
+- `drain-crash` is within 200 ms in 17 of 24 seeds, and takes up to 360 ms.
 - With over 32 active relays at other sites, a survivor lacks trunks to some, and their speech resumes after 0.3 to 0.5 s.

@@ -50,9 +50,10 @@ int main(int argument_count, char **arguments) {
     assert(!datagram.is_best_effort);
     datagram.bytes[5] ^= 1;
     assert(quayvox_handle_datagram(headset, now_us, &datagram.destination, datagram.bytes, datagram.length) == 0);
-    while (quayvox_poll_datagram(headset, now_us, &datagram) == 0)
-        assert(quayvox_get_deadline(headset, &now_us) == 0 && now_us < 10000000);
-    /* The handshake follows. */
+    /* A handshake follows, whose first datagram has QUIC's long header. */
+    while (!(datagram.bytes[0] & 0x80))
+        if (quayvox_poll_datagram(headset, now_us, &datagram) == 0)
+            assert(quayvox_get_deadline(headset, &now_us) == 0 && now_us < 10000000);
     assert(datagram.is_best_effort);
 
     const quayvox_address *source = &datagram.destination;

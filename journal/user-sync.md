@@ -69,3 +69,28 @@ serial, and the API node plans again.
 `scim2-tester` 0.6.5 first passed 101 of 103 checks. It patches a whole extension and expects to read it back, which fails for a write-only attribute in one, so `badge` is a
 top-level attribute. It fills `employeeNumber` with a 36-character UUID, which is no valid number here; such a value is stored, and not assigned. No real provider was run: the forms of
 their patches in the tests, such as `"Replace"` with `"False"`, are from memory.
+
+## Speed
+
+The target is 3 s for 90,000 rows. These are the steps of `tools/people_benchmark.py`, but with one control node and one relay, in the dev profile, on two cores of a busy
+machine; four runs each. They show where the time goes, and are no measure of the target.
+
+| Step | Seconds | Slowest concurrent mute, one run |
+| --- | --- | --- |
+| No change | 0.84-0.93 | 0.18 |
+| 0.5% each of hires, leavers, renames, moves and badges | 1.04-1.16 | 0.07 |
+| All new, with badges | 2.9-3.05 | 1.3 |
+| 25% of each change | 3.25-3.75 | 1.25 |
+| `--replace`, 45,000 for 45,000 | 1.5-1.7 | |
+
+Nearly all of it is one thread's CPU time, in turn on the API node and in the state machine. In a profile of the all-new sync, 41% was applying the operations, half of that
+only to find clashing rows before the commit, and 11% was storing the badges. Parsing took 6%.
+
+| Change | Gain |
+| --- | --- |
+| Search for repeated badges only if the records' difference has one | Its 7 to 9% of the profile |
+| Free the plan after the answer | Its 2 to 4% |
+| Fold Latin-1 names from a table | 1.5% of all CPU time, within the noise; not kept |
+
+What stands in the way: the planner applies the change once to name the rows that clash. Doing that only after a rejection would save about 0.6 s, but each node would
+first try the invalid change. A change with badges, renames or removals is not [prepared ahead](large-changes.md), so mutes wait for it.

@@ -79,7 +79,7 @@ Its larger frames made `wan-limited` shed bursts for up to 4.6 s, on a line that
 
 The answers that an outage loses make the uplink look worse than the downlink, so about a tenth of the time a headset believed in collisions, and stopped its
 copies and NACKs. Hidden talkers lose runs only on the uplink. So after two runs of four lost downlink datagrams within a minute, collisions now need 15 points more excess loss.
-That gained 0.21 points on 400 headsets with dispatch channels (93.75% to 93.96%). Holding no frame at the relay would add 0.04 for 0.24 datagrams per pair, and is not done.
+That gained 0.21 points on 400 headsets with dispatch channels (93.75% to 93.96%); the whole `bursty-wifi` with no events then had 93.95% to 94.10% on three new seeds. Holding no frame at the relay would add 0.04 for 0.24 datagrams per pair, and is not done.
 
 ## The timely part of a late frame
 

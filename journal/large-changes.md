@@ -45,6 +45,8 @@ all its checks. A prepared change is only a cache: two property tests compare it
 | A checkpoint waits 1 s after a large entry | Its 200 ms write no longer adds to the commit's |
 | A fixed `M_MMAP_THRESHOLD` | Peak memory, quiet: 559 to 392 MB. It gained nothing at 9,000 users ([control-state.md](control-state.md)) |
 | A roster's names are resolved on several threads | The roster, quiet: 1.7 to 1.45 s |
+| A replay hashes only the last signed revision and later ones | A restart, quiet: 2.1-2.3 to 1.25-1.34 s |
+| Credentials are issued on several threads, and their record is staged | No gain shown: `ten-times` takes 24 s to add its users, and was not timed to the end before |
 | Also `M_ARENA_MAX=2` | 349 MB, but 3,300 instead of 5,100 changes a second. Not kept |
 
 ## 20,000 moves in 10 s
@@ -58,7 +60,7 @@ a relay took each bundle for a roster, whose views it [spreads over 300 ms](view
 a stream has no quiet time to spread into. After 125 ms of such bundles, their changes now count singly.
 
 The simulator then meets the scenario's targets. Real processes do not: 97.2% is on time, and the p99 to effect rose from 433 to 1,363 ms (one quiet run each).
-The 13 servers share about 11 hardware threads there, so CPU is the likely limit. That is not confirmed.
+The 13 servers share about 11 hardware threads there, so CPU is the likely limit. That is not confirmed: with 14 harness threads, 99.1% is on time and the effect takes 761 ms, but the acknowledgement 2,240 ms.
 
 ## Failures
 

@@ -84,8 +84,9 @@ A queued update that counts as confirmed showed in none: the relay's gate has st
 
 - A name needs a datagram of its own burst. A listener whose outage ends within a burst reports `user ID` until the next name, at most 640 ms later. A name on every frame would cost about a tenth more bytes in large channels.
 - Moves in batches of 16, three times a second, leave 99.9% on time at 40 per AP. Each moved headset still confirms its stored rights reliably to both relays; a flag in the ping could do that.
-- Three moves and a mute within a second, in the random runs' full cells, still leave 60 to 82% on time for that second in 7 of 201 seeds (45, 827 and 2989 among them, with the moves in the final phase).
+- Solved since: three moves and a mute within a second, in the random runs' full cells, left 60 to 82% on time for that second in 7 of 201 seeds (45, 827 and 2989 among them, with the moves in the final phase).
   The limit of 8 for crews did not cure that. Counting a cell's packets showed why: those runs had an open emergency, and both relays renewed each holder's alert channels at once before every
-  view, 102 packets in one instant. In the slots, churn during four emergencies is 99.96-100% on time, from 97.4-99.7%. Of three such seeds, one still fails: seven talkers, and a cell that still batches after a collapse.
+  view, 102 packets in one instant. In the slots, churn during four emergencies is 99.96-100% on time, from 97.4-99.7%. We took the one seed that still failed for plain overload. Counting
+  the messages by kind showed the same burst: the muted user was a speaker of the alert channel. Such a change now waits for its view too, and that second is 99% on time, from 40%.
 - `critical-120` at 40 per AP reaches 99.9% on 16 of 20 seeds. Two miss by 0.005 points, one misses with no events too, and seed 418 has 86% for 2 s as restarted headsets return.
 - `shift-change` has an effect p99 of 91 ms, against 23-27 in 0.2.1, because batches and dispatch channels wait for slots. Its median is still 5 ms.

@@ -175,7 +175,7 @@ impl Coordinator {
         self.peers.iter_unreachable_mesh_peers().next().is_some()
     }
 
-    /// Sends a change of the user's alert channels at once. A headset ignores those that are older
+    /// Sends the user's new and ended alert channels at once. A headset ignores those that are older
     /// than its view, so they are also renewed before `view`. Returns whether that waits for a slot.
     fn update_alert_channels(&mut self, connection: ConnectionId, view: &View, pace: Pace) -> bool {
         let session = self.sessions.by_connection.get_mut(&connection);
@@ -184,9 +184,11 @@ impl Coordinator {
         let current = AlertChannels { revision: routes.revision, slices };
         let sent = &mut session.sent_alert_channels;
         let is_outdated = !sent.slices.is_empty() && sent.revision < view.revision;
-        if is_outdated && pace > Pace::Paced
-            || current.slices.iter_changes(&sent.slices).next().is_some()
-        {
+        // A change of speakers that comes with a view waits for it, as that of any other channel does.
+        let is_urgent = current.slices.iter_changes(&sent.slices).any(|(id, slice)| {
+            !is_outdated || slice.is_none() || sent.slices.get_slice(id).is_none()
+        });
+        if is_urgent || is_outdated && pace > Pace::Paced {
             let message = RelayMessage::AlertChannels(current.diff(sent));
             self.outbox.send_message(connection, message.into_bytes());
             *sent = current;

@@ -1,5 +1,6 @@
 //! Which relay sends a paced view. The mock headsets, like those of 0.2.1, take only reliable ones.
 
+use quayvox_protocol::access::HeadsetMessage;
 use quayvox_routing::Operation;
 
 use crate::support::Cluster;
@@ -31,4 +32,19 @@ fn a_standby_sends_the_views_of_a_primary_that_is_cut_off() {
         |source, destination| (source.min(destination), source.max(destination)) == (1, 2);
     cluster.run_for_ms(2000);
     assert_eq!(count_current_listeners(&mut cluster, 100), 19);
+}
+
+#[test]
+fn the_mute_of_an_emergencys_sender_reaches_its_large_channel_in_turn() {
+    let mut cluster = start_large_channel();
+    cluster.send_message(0, HeadsetMessage::RaiseAlert(1));
+    cluster.run_for_ms(1000);
+    cluster.headsets.iter_mut().for_each(|headset| headset.alert_channel_update_count = 0);
+    cluster.commit_to(&[1, 2], Operation::mute_user("user0"));
+    let counts = [50, 100].map(|duration_ms| {
+        cluster.run_for_ms(duration_ms);
+        let listeners = cluster.headsets[1..].iter();
+        listeners.filter(|headset| headset.alert_channel_update_count > 0).count()
+    });
+    assert!((1..19).contains(&counts[0]) && counts[1] == 19, "{counts:?}");
 }

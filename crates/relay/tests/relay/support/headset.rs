@@ -43,6 +43,7 @@ pub struct MockHeadset {
     /// The latest from the primary.
     pub reachability: Reachability,
     pub drain_count: usize,
+    pub alert_channel_update_count: usize,
 }
 
 impl MockHeadset {
@@ -114,6 +115,7 @@ impl MockHeadset {
             RelayMessage::Topology(bytes) => {
                 self.topologies.push(Topology::decode(&bytes).unwrap())
             }
+            RelayMessage::AlertChannels(_) => self.alert_channel_update_count += 1,
             RelayMessage::Rights(signed) => self.rights = Some(signed),
             RelayMessage::Refused(refused) => self.refusals.push(refused.reason()),
             RelayMessage::Alert(alert) => self.alerts.push(alert),

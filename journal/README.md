@@ -76,6 +76,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Two links](two-links.md)
 - [Reliable transport: tuning QUIC for lossy Wi-Fi and for partitions](quic-transport.md)
 - [When a headset changes its primary relay](headset-failover.md)
+- [A drain on shared access points](drain-on-cells.md)
 - [Dormant sessions, or keys that relays pass on](failover-sessions-or-keys.md)
 - [Failover with no handshake](dormant-sessions.md)
 - [Whether the link or the CPU allows each missed target](capacity-limits.md)

@@ -56,6 +56,23 @@ On real processes, D first had 99.58% to 99.67%, where the simulator had 99.98%.
 had then waited over 20 ms: the sign of an overload. Its listeners were told so, and requested each frame only once for the next 5 s, in which it happened again.
 With `cluster.cpu_percent = 25`, the simulator showed the same: 99.78%, and 99.95% between sites. A forwarder now subtracts its own stalls from each queue's delay, and has up to 30 ms to read their input: 99.975%, and 100%.
 
+## Real processes
+
+`limits/stalling-relays` at full size on 32 vCPUs, three runs each, all valid:
+
+| Build | On time on site, % | Datagrams per pair | Failovers | Relay CPU, µs per pair |
+| --- | --- | --- | --- | --- |
+| Before | 98.45, 98.49, 98.40 | 1.52-1.55 | 1,913-2,113 | 13.4-14.1 |
+| D | 99.67, 99.60, 99.58 | 1.35 | 0 | 12.2-12.8 |
+| A stall is no overload, and the primary drops duplicates; a busier host | **99.73**, 99.85, 99.99 | 1.40-1.41 | 0 | 12.8-13.7 |
+| No stalls: before | 99.997, 99.996, 99.995 | 1.35 | 0 | 12.6, 11.9, 11.6 |
+| No stalls: D | 99.996, 99.990, 99.995 | 1.34-1.35 | 0 | 12.3, 12.0, 12.3 |
+
+The third row also has other changes of that day, and misses the 99.8% in one run. Nine tenths of its missed frames played in part or late. We did not find why its runs differ so much;
+the host withheld 16 to 34 s of CPU time in each. Five new simulated seeds have 99.95% to 99.99%.
+
+100 headsets of 0.2.1 on clean links, which skip redirects, were 99.85% on time through 5% stalls of new relays, against 99.90% for new headsets; one run each, with no failover.
+
 ## Full access points
 
 Simulated, 5% stalled, on time in percent; two or three seeds. The cells are at about 80% of their roofline, and `cell-overload` is above it.

@@ -103,6 +103,11 @@ Gap p99 when the busiest relay is killed, in ms, over 6 to 14 seeds:
 | Fast, with 5% loss | 40-60 | 20 |
 | Lossy | 0-20 | 0-20 |
 
+## Busy relays
+
+With 5% stalls, the small lossy scenario has 99.80%, 99.43% and 98.76% on time at `cluster.cpu_percent` 12, 9 and 7, where it has 100% with none (four seeds). A resumed relay needs time for its backlog, and its standby sheds the cover.
+Covering only below 80% or 65% utilization changed nothing. Ignoring every sign of overload for one, two or four times the stall's length gave 99.85%, 99.77% and 99.74% at 12, and 98.70%, 98.54% and 98.27% at 7, so neither was adopted.
+
 ## What failed
 
 - **Moving everything from 30 to 120 ms.** A relay also tells other sites that it has lost its mesh, and a site that used only the crashed ingress then lost 160 ms. That notice is back at 30 ms.

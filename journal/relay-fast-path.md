@@ -58,6 +58,27 @@ of the cost is receive interrupts, in which veth copies each frame twice. A card
 
 A session still costs 0.9 to 1.0 ms on one thread. The leading symbols are the comparison of channels' reachability, and P-256.
 
+### After dormant sessions and the cover for stalls
+
+`capacity --servers relay-xdp-receive`, alternating, on a host that withheld 1 to 43 s of CPU time in each run. The builds differ in more than the [cover](hedging.md).
+
+| Headsets | µs per pair, before | After | In time before, % | After |
+| --- | --- | --- | --- | --- |
+| 5,500 | 5.12, 4.83, 5.14 | 5.36, 4.99, 5.55 | 99.86, 99.90, 99.90 | 99.39, 100, 99.40 |
+| 6,500 | 4.53, 4.52, 4.94 | 4.89, 4.23, 5.04 | 96.6, 95.9, 82.7 | 71.6, 99.5, 75.1 |
+| 7,500 | 3.85, 4.18, 4.31 | 4.37, 4.00, 4.17 | 81.0, 56.9, 32.3 | 73.6, 96.7, 58.4 |
+
+At 5,500 each later run costs 3% to 8% more, and two miss 99.8%. The ranges overlap, and the cause was not isolated. Neither build reaches 3,250 headsets per core there.
+
+Profiles of a development build on a shared machine show why a session and a move do not get much cheaper by any one change:
+
+| Cost | Its largest parts |
+| --- | --- |
+| A session, active or dormant: about 1 ms and 24 kB | P-256 and X25519 a third; wake-ups an eighth; presence under a tenth |
+| A move, at 222 a second on 8 sites: 0.20 ms of each coordinator, 0.06 of its disk thread and 0.04 of its job thread | Applying it 14%, hashing 12%, views 10%, the signature 6%, QUIC about 25%. Across these, `malloc` and `free` take about a fifth |
+
+Public-key work alone is over half of the 0.6 ms that a session may cost. Another allocator is the next thing to measure, but control nodes rely on `malloc_trim`.
+
 ## Overload
 
 Past saturation all ordinary speech was late, because deferred input stood at its limit of 100 ms. A trace of the queues with real engines showed a second

@@ -62,3 +62,14 @@ fn stalls_cost_under_a_fifth_of_a_percent_on_shared_access_points() {
     ];
     check_reports(&run_seeds(&overrides), 99.8);
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn stalls_cost_under_a_fifth_of_a_percent_on_a_full_access_point() {
+    let events =
+        "events=[{at_s=0, action='stall_relays', stalled_percent=5, mean_stall_ms=15, for_s=20}]";
+    let [calm, stalled] = ["events=[]", events].map(|events| {
+        run_scenario("cell-dispatch", &["duration_s=20", events]).on_time_percent.all.unwrap()
+    });
+    assert!(calm - stalled < 0.2, "known issue: stalls take {calm}% on time to {stalled}%");
+}

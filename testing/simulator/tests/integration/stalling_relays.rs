@@ -65,11 +65,11 @@ fn stalls_cost_under_a_fifth_of_a_percent_on_shared_access_points() {
 
 #[test]
 #[should_panic(expected = "known issue:")]
-fn stalls_cost_under_a_fifth_of_a_percent_on_a_full_access_point() {
+fn frequent_stalls_cost_a_full_access_point_under_one_percent() {
     let events =
-        "events=[{at_s=0, action='stall_relays', stalled_percent=5, mean_stall_ms=15, for_s=20}]";
+        "events=[{at_s=0, action='stall_relays', stalled_percent=15, mean_stall_ms=15, for_s=20}]";
     let [calm, stalled] = ["events=[]", events].map(|events| {
-        run_scenario("cell-dispatch", &["duration_s=20", events]).on_time_percent.all.unwrap()
+        run_scenario("cell-crews", &["duration_s=20", events]).on_time_percent.all.unwrap()
     });
-    assert!(calm - stalled < 0.2, "known issue: stalls take {calm}% on time to {stalled}%");
+    assert!(calm - stalled < 1.0, "known issue: stalls take {calm}% on time to {stalled}%");
 }

@@ -319,6 +319,11 @@ fn a_congested_cell_returns_from_a_fallback() {
 }
 
 #[test]
+fn a_full_cell_recovers_from_faults_beside_large_batches() {
+    check_random_seed(770_108, ViolationKind::Liveness);
+}
+
+#[test]
 fn several_new_emergencies_make_no_speech_late_in_a_full_cell() {
     let events = "events=[{at_s=0, action='raise_emergencies', count=20, over_s=2, for_s=30}]";
     check_seeds("limits/one-dispatch-change", 1..=3, &["duration_s=4", events], |_, report| {

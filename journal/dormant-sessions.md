@@ -57,6 +57,20 @@ Simulated, with sites of about 170 headsets unless the row says otherwise.
 | A session that is silent for 15 s becomes dormant and does not end. An outage of 20 s, frames missed after it | 67 | At most 5 |
 | A relay that loses its trunks to two sites at once sends no notice, and a headset that still gets datagrams ignores one. A relay is cut from the others for 1 s, 300 headsets | 280-940 ms, 130 failovers | 140-300 ms, 15-20 |
 
+## Results at full size
+
+The longest silence in ms at `a50c2ea5` or just before it. Real processes ran seed 31 on 32 cores. Bold figures miss their target.
+
+| Scenario | Target | Simulator, seeds 21 to 23 | Real processes |
+| --- | --- | --- | --- |
+| `large-site` | 200 | 80 | |
+| `two-of-three` | 200 | 100, 120, 120 | **240**; **99.84%** on time (99.85) |
+| `active-relays-lost` | 300 | 260, 120, 160 | 220 |
+| `both-relays` | 400 | **680** | 300 |
+| `both-relays-cells` | 600 | 320 | |
+| `site-loss-critical` | 500 | 260 | |
+| `shift-crash` | 200 | **220**, 140 | |
+
 ## A slow line
 
 The handshakes had been the admission control of a fallback. With them gone, 100 headsets reached a line of 1.5 Mbit/s within 20 ms, and safety-critical crews were
@@ -87,6 +101,8 @@ On real processes, over 150 s, an idle headset sends 3.36 datagrams a second wit
 
 - A headset that started, or whose relay restarted, less than a few turns ago has no dormant session yet, and needs a search and a handshake: about 0.5 s.
 - A relay that loses only its headsets causes no notice. Nor does a line that is already limited. The search then takes 0.5 to 0.8 s.
+- A headset takes any notice that is over 40 ms late for a full line, and waits for 0.5 to 3 s. That is the likely cause of gaps of 1.5 to 3.6 s on an overloaded host:
+  with the headsets stopped for 150 ms at the failure, 1 of 4 trials took 2.8 s. A timely reply to a line probe should end the wait.
 - For 60 s after a relay's stall, its notice takes 160 ms, not 60.
 - `drain-crash` is within 200 ms in 17 of 24 seeds, and takes up to 360 ms.
 - With over 32 active relays at other sites, a survivor lacks trunks to some, and their speech resumes after 0.3 to 0.5 s.

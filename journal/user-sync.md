@@ -90,7 +90,10 @@ only to find clashing rows before the commit, and 11% was storing the badges. Pa
 | --- | --- |
 | Search for repeated badges only if the records' difference has one | Its 7 to 9% of the profile |
 | Free the plan after the answer | Its 2 to 4% |
+| Omit the badges from the planner's check, and hash them on a second thread | Together, in two runs in turn: all new from 3.02 and 3.05 s to 2.98 and 2.71; 25% from 3.65 and 3.75 to 3.09 and 3.25 |
 | Fold Latin-1 names from a table | 1.5% of all CPU time, within the noise; not kept |
+
+Before that pair of changes, one run of the whole benchmark on a quiet machine took 3.08 s for all new, which misses the target, 2.98 s for 25%, and 0.91 s for 0.5%. It was not repeated.
 
 What stands in the way: the planner applies the change once to name the rows that clash. Doing that only after a rejection would save about 0.6 s, but each node would
 first try the invalid change. A change with badges, renames or removals is not [prepared ahead](large-changes.md), so mutes wait for it.

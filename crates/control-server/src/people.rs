@@ -33,9 +33,13 @@ impl<'a> ClusterContext<'a> {
     /// has put a leaver into a safety-critical channel.
     pub fn build_change_command(&self, plan: &SyncPlan) -> HttpResult<Option<ChangeCommand>> {
         let Some(applied) = &plan.applied else { return Ok(None) };
-        let mut command = ChangeCommand::new(&plan.change);
-        SafetyRisks::from_snapshot(self.state, &applied.snapshot).guard_command(&mut command);
-        command.badges = hash_badges(self.caller, self.state, &plan.badges)?;
+        let (mut command, badges) = std::thread::scope(|scope| {
+            let badges = scope.spawn(|| hash_badges(self.caller, self.state, &plan.badges));
+            let mut command = ChangeCommand::new(&plan.change);
+            SafetyRisks::from_snapshot(self.state, &applied.snapshot).guard_command(&mut command);
+            (command, badges.join().expect("hashing does not panic"))
+        });
+        command.badges = badges?;
         Ok(Some(command))
     }
 

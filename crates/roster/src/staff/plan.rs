@@ -4,8 +4,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use quayvox_routing::operation::{AddUser, ChangeBadge, RemoveUser, UpdateUser};
 use quayvox_routing::{
-    Applied, ApplyChangeError, Change, EntityKind, NameResolver, Operation, Snapshot, User, UserId,
-    UserKind, fold_number, normalize_name, normalize_spacing, qualify_name, transliterate_name,
+    Applied, ApplyChangeError, Change, EntityKind, MAX_OPERATION_COUNT, NameResolver, Operation,
+    Snapshot, User, UserId, UserKind, fold_number, normalize_name, normalize_spacing, qualify_name,
+    transliterate_name,
 };
 
 use super::{PersonChange, PersonUpdate, SyncPreview};
@@ -51,7 +52,7 @@ pub struct SyncPlan {
     pub change: Change,
     /// One for each `ChangeBadge` operation of `change`. An empty one removes the badge.
     pub badges: Vec<String>,
-    /// The result of `change`, unless it is empty or the plan has an issue.
+    /// The result of `change` apart from badges, unless it is empty or the plan has an issue.
     pub applied: Option<Applied>,
     pub held_back_users: Vec<UserId>,
     /// The existing people who are employed.
@@ -416,9 +417,18 @@ impl<'a> SyncPlanner<'a> {
         self.plan.badges = steps.iter().filter_map(|step| step.badge).map(String::from).collect();
         let (rows, operations): (Vec<_>, _) =
             steps.into_iter().map(|step| (step.row, step.operation)).unzip();
-        let change = Change { operations };
+        let mut change = Change { operations };
+        // The badges come last, and clash with nothing, so the check omits all but the first.
+        let checked_count = match change.operations.len() {
+            count @ ..=MAX_OPERATION_COUNT => count - self.plan.badges.len().saturating_sub(1),
+            count => count,
+        };
+        let unchecked = change.operations.split_off(checked_count);
         match self.snapshot.apply_change(&change) {
-            Ok(applied) => (self.plan.change, self.plan.applied) = (change, Some(applied)),
+            Ok(applied) => {
+                change.operations.extend(unchecked);
+                (self.plan.change, self.plan.applied) = (change, Some(applied));
+            }
             Err(ApplyChangeError::Operation { .. }) => {
                 // Applying each step by itself is slower, but finds every row that clashes.
                 let (mut snapshot, mut failed_rows) = (self.snapshot.clone(), HashSet::new());

@@ -63,7 +63,9 @@ impl Port {
     fn sync_rows(&mut self, rows: &str) -> SyncPreview {
         let plan = self.plan_file(format!("{HEADER}{rows}\n"));
         plan.preview.check_issues().unwrap();
-        self.snapshot = plan.applied.map_or(self.snapshot.clone(), |applied| applied.snapshot);
+        if plan.applied.is_some() {
+            self.snapshot = self.snapshot.apply_change(&plan.change).unwrap().snapshot;
+        }
         self.badges.retain(|id, _| self.snapshot.users.contains_key(id));
         let assignments = plan
             .change

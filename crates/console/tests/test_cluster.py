@@ -71,7 +71,7 @@ def test_page_without_connection_is_not_shown_as_live(
     state = console.find_member(crew.channel, crew.talker).locator(".state")
     expect(state).to_be_visible()
     # As in a browser that does not trust the other nodes' certificates.
-    console.page.route("**/v1/board", lambda route: route.abort())
+    console.page.route("**/v1/board?*", lambda route: route.abort())
     with pause_processes(cluster.control_nodes[0]["pid"]):
         expect(console.connection).to_have_text("Not live")
         expect(console.page).to_have_title("Not live: Quayvox")
@@ -217,7 +217,7 @@ def test_an_unknown_outcome_moves_to_another_nodes_console(console, cluster, cre
     console.find_member(crew.channel, crew.talker).click()
     console.click_button("Mute")
     console.expect_change("Mute", "Outcome unknown")
-    console.page.route("**/v1/board", lambda route: route.abort())
+    console.page.route("**/v1/board?*", lambda route: route.abort())
     with pause_processes(cluster.control_nodes[0]["pid"]):
         console.click_button(f"Open {cluster.control_nodes[1]['name']}")
         console.page.wait_for_url(f"https://{cluster.control_nodes[1]['api_address']}/")
@@ -265,7 +265,7 @@ def test_quality_names_an_outage_and_the_first_of_many_late_periods(console):
 
 
 def test_no_button_opens_a_node_that_does_not_answer(console, cluster):
-    console.page.route("**/v1/board", lambda route: route.abort())
+    console.page.route("**/v1/board?*", lambda route: route.abort())
     with pause_processes(*(node["pid"] for node in cluster.control_nodes[:2])):
         expect(console.connection).to_have_text("Not live")
         buttons = console.page.get_by_role("button", name="Open control")

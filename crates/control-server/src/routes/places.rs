@@ -14,17 +14,17 @@ pub fn build_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(list_places)).routes(routes!(import_places))
 }
 
-/// List the named access points, by site and name; it needs no majority
+/// List the named access points, by site and name
 #[utoipa::path(get, path = "/v1/places", responses((status = OK, body = Vec<Place>)))]
-async fn list_places(caller: Caller) -> Json<Vec<Place>> {
-    let state = caller.get_state();
+async fn list_places(caller: Caller) -> JsonResult<Vec<Place>> {
+    let state = caller.read_state().await?;
     let mut places = Vec::from_iter(state.places.iter_places().map(|place| Place {
         bssid: format_bssid(place.bssid),
         name: place.name.clone(),
         site: place.site.clone(),
     }));
     places.sort_by(|left, right| (&left.site, &left.name).cmp(&(&right.site, &right.name)));
-    Json(places)
+    Ok(Json(places))
 }
 
 /// Name access points from a CSV or XLSX file with the columns BSSID, Name and Site

@@ -44,9 +44,7 @@ pub async fn run_command(command: PlaceCommand, context: &Context) -> anyhow::Re
                     places.iter().cloned().map(|place| [place.site, place.name, place.bssid]);
                 format_table(["SITE", "NAME", "BSSID"], rows)
             };
-            context
-                .print_response(Request::get("/v1/places").allow_stale(true), format_places)
-                .await
+            context.print_response(Request::get("/v1/places"), format_places).await
         }
     }
 }

@@ -86,7 +86,9 @@ def run_test(cluster, is_control):
         cluster.start_node(name)
         assert cluster.wait_for_health()
     assert cluster.get_json(*arguments)["is_empty"] and len(list_held_back(cluster)) == 1
-    assert list_names(cluster, "--online") == ["Cai Lund", "Dan Skov Ås", "Eva Ny"]
+    # A restarted control node learns who is online as the relays connect to it.
+    online = ["Cai Lund", "Dan Skov Ås", "Eva Ny"]
+    require(lambda: list_names(cluster, "--online") == online, "only those who stay are online")
 
     # A corrected export cancels the held-back removal.
     write_staff(cluster, STAFF["Cai"])

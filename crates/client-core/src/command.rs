@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::str::FromStr;
 
-use quayvox_headset::{Headset, TalkMode, Volume};
+use quayvox_headset::{Headset, Position, TalkMode, Volume};
 use serde::Deserialize;
 use serde::de::value::{Error as ValueError, StringDeserializer};
 
@@ -73,6 +73,7 @@ pub enum Command {
     SignOut,
     /// In percent.
     SetBatteryLevel(u32),
+    SetPosition(Position),
     ReportFall,
     /// In seconds; `None` turns the timer off.
     SetLoneWorkerInterval(Option<u32>),
@@ -149,10 +150,23 @@ impl Command {
      volume up|down, volume 0-200 [CHANNEL], \
      emergency, acknowledge, acknowledge-emergency [USER], answer-emergency [USER], \
      fall, lone-worker SECONDS|off, call USER, answer, hang-up, sign-in BADGE, sign-out, \
-     battery 0-100, \
+     battery 0-100, position LATITUDE LONGITUDE [ACCURACY_M] (in decimal degrees), \
      radio-check, status or quit"
 )]
 pub struct ParseCommandError(String);
+
+/// Also accepts the form that maps copy: `51.9496, 4.1453`.
+fn parse_position(text: &str) -> Option<Position> {
+    let words = text.split_whitespace().map(|word| word.strip_suffix(',').unwrap_or(word));
+    let numbers: Vec<f64> = words.map(|word| word.parse().ok()).collect::<Option<_>>()?;
+    match numbers[..] {
+        [latitude, longitude] => Position::from_degrees(latitude, longitude, None).ok(),
+        [latitude, longitude, metres] => {
+            Position::from_degrees(latitude, longitude, Some(metres)).ok()
+        }
+        _ => None,
+    }
+}
 
 impl FromStr for Command {
     type Err = ParseCommandError;
@@ -196,6 +210,7 @@ impl FromStr for Command {
                     text.trim_end_matches('%').parse().ok().filter(|percent| *percent <= 100);
                 Self::SetBatteryLevel(percent.ok_or_else(create_error)?)
             }
+            ("position", text) => Self::SetPosition(parse_position(text).ok_or_else(create_error)?),
             ("hang-up", "") => Self::HangUp,
             ("hang-up", text) if text.eq_ignore_ascii_case("emergency") => Self::LeaveEmergency,
             ("fall", "") => Self::ReportFall,

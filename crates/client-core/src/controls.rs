@@ -104,6 +104,7 @@ impl Controls {
             Command::SignIn(badge) => engine.sign_in(now, &badge).context("cannot sign in")?,
             Command::SignOut => engine.sign_out(now).context("cannot sign out")?,
             Command::SetBatteryLevel(percent) => engine.set_battery_percent(Some(percent)),
+            Command::SetPosition(position) => engine.set_position(now, position),
             Command::HangUp => engine.hang_up(now),
             Command::LeaveEmergency => engine.leave_emergency(),
             Command::ReportFall => engine.report_fall(now),

@@ -30,3 +30,19 @@ user's own `speak_since` as the patch's version, and the true value in a new fie
 The version stays when the patch ends, so that the end cuts nothing.
 
 The end of a patch raises `changed_at` of every member. A headset stores its view only then, and "in effect" depends on that while a relay is cut off.
+
+## Calling dispatch
+
+A worker does not know who is on duty, so `call-dispatch` names no one.
+
+| Option | Result |
+| --- | --- |
+| The headset or its relay chooses | A view has no dispatchers, and a relay knows only its own sessions |
+| The control node that takes the request logs one name | No new log entry. But of two simultaneous callers, one is refused as busy while another dispatcher is free |
+| Ring every dispatcher | A call has two parties, and its callee hears it before answering. That is a channel |
+| The control node logs up to 16 candidates, and the log takes the first who is free | Chosen. Presence is soft state, so it must not be read while an entry applies |
+
+The candidates would get the caller's emergency, are not muted, and have a headset online with a working microphone and earpiece. The site's own come first, and take turns.
+The headset names the callee who last failed to answer, so a second press escapes an empty desk. It does not move on by itself: the callee may be listening without having answered.
+
+A call is a route, so it needs a majority. Without one it is refused in 3 s. The emergency, which needs none, is the way to reach a dispatcher then.

@@ -63,6 +63,8 @@ pub enum Command {
     AnswerEmergency(Option<String>),
     /// Calls the user with this name or employee number.
     Call(String),
+    /// Calls a dispatcher of this site who is online.
+    CallDispatch,
     /// Answers the call or, if there is none, the newest emergency.
     Answer,
     HangUp,
@@ -97,6 +99,7 @@ impl Command {
                 | SignOut
                 | HangUp
                 | Call(_)
+                | CallDispatch
                 | Answer
                 | AnswerEmergency(_)
                 | LeaveEmergency
@@ -138,6 +141,7 @@ impl Command {
                 | LeaveEmergency
                 | AnswerEmergency(_)
                 | Call(_)
+                | CallDispatch
                 | Answer
                 | HangUp
         )
@@ -149,7 +153,7 @@ impl Command {
     "unknown command {0:?}; use press, release, channel NAME, next-channel, mode ptt|vox|open|off, \
      volume up|down, volume 0-200 [CHANNEL], \
      emergency, acknowledge, acknowledge-emergency [USER], answer-emergency [USER], \
-     fall, lone-worker SECONDS|off, call USER, answer, hang-up, sign-in BADGE, sign-out, \
+     fall, lone-worker SECONDS|off, call USER, call-dispatch, answer, hang-up, sign-in BADGE, sign-out, \
      battery 0-100, position LATITUDE LONGITUDE [ACCURACY_M] (in decimal degrees), \
      radio-check, status or quit"
 )]
@@ -202,6 +206,7 @@ impl FromStr for Command {
             ("answer-emergency", "") => Self::AnswerEmergency(None),
             ("answer-emergency", user) => Self::AnswerEmergency(Some(user.into())),
             ("call", user) if !user.is_empty() => Self::Call(user.into()),
+            ("call-dispatch", "") => Self::CallDispatch,
             ("answer", "") => Self::Answer,
             ("sign-in", badge) if !badge.is_empty() => Self::SignIn(badge.into()),
             ("sign-out", "") => Self::SignOut,

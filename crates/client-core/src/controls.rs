@@ -95,6 +95,7 @@ impl Controls {
                 self.answer_emergency(engine, now, user.as_deref())?
             }
             Command::Call(user) => engine.call_user(now, &user).context("cannot call")?,
+            Command::CallDispatch => engine.call_dispatch(now).context("cannot call")?,
             Command::Answer
                 if engine.has_idle_call() && self.answer_emergency(engine, now, None).is_ok() => {}
             Command::Answer if engine.answer_call(now).is_ok() => {}

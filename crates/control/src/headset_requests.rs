@@ -11,6 +11,7 @@ use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, HeadsetId, NodeId, Revision, UserId, Version};
 
+use crate::dispatch_calls::rank_dispatchers;
 use crate::{
     Control, HeadsetAction, HeadsetRequest, Outcome, Rejection, RejectionCause, Request, RequestId,
     Response,
@@ -59,7 +60,7 @@ impl HeadsetRequests {
         message: &RelayToControl,
     ) {
         let RelayToControl::Request(forwarded) = message else { return };
-        let Some(request) = convert_request(forwarded, time_ms) else { return };
+        let Some(request) = convert_request(control, forwarded, time_ms) else { return };
         if self.next_sweep_at <= now {
             self.next_sweep_at = now + RATE_WINDOW;
             self.requesters.retain(|_, state| state.is_pending || now < state.window_ends_at);
@@ -194,7 +195,11 @@ fn submit_request(
     Ok(control.submit(now, Request { time_ms, ..request }))
 }
 
-fn convert_request(forwarded: &ForwardedRequest, time_ms: i64) -> Option<HeadsetRequest> {
+fn convert_request(
+    control: &Control,
+    forwarded: &ForwardedRequest,
+    time_ms: i64,
+) -> Option<HeadsetRequest> {
     let ForwardedRequest { requester, request, relay_revision } = forwarded;
     Some(HeadsetRequest {
         user: UserId(requester.user),
@@ -211,6 +216,14 @@ fn convert_request(forwarded: &ForwardedRequest, time_ms: i64) -> Option<Headset
             RequestAction::ResumeHolding(owner) => HeadsetAction::ResumeHolding(owner),
             RequestAction::SignOut(()) => HeadsetAction::SignOut,
             RequestAction::StartCall(callee) => HeadsetAction::StartCall { callee },
+            RequestAction::CallDispatch(call) => HeadsetAction::CallDispatch {
+                candidates: rank_dispatchers(
+                    &control.get_state().snapshot,
+                    &control.capture_evidence(),
+                    UserId(requester.user),
+                    call,
+                ),
+            },
             RequestAction::AnswerCall(channel) => HeadsetAction::AnswerCall(ChannelId(channel)),
             RequestAction::EndCall(channel) => HeadsetAction::EndCall(ChannelId(channel)),
         },

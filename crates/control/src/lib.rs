@@ -8,6 +8,7 @@ mod alerts;
 mod checkpoint;
 mod command;
 mod config;
+mod dispatch_calls;
 mod effect;
 mod headset_requests;
 mod node;

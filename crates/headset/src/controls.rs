@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use quayvox_audio::{Cue, EchoFilter};
-use quayvox_protocol::access::{AlertId, MAX_REQUEST_TEXT_LENGTH, RequestAction, RequestKind};
+use quayvox_protocol::access::{
+    AlertId, DispatchCall, MAX_REQUEST_TEXT_LENGTH, RequestAction, RequestKind,
+};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, UserId};
 use rand::RngExt;
@@ -272,7 +274,18 @@ impl Headset {
     /// Calls the user with this name or employee number. From now on, bursts go only to the call.
     /// `Event::CallChanged`, `Event::RequestRefused` or `Event::RequestUnconfirmed` follows.
     pub fn call_user(&mut self, now: LocalTime, user: &str) -> Result<(), RequestError> {
-        let action = RequestAction::StartCall(validate_text(user)?);
+        self.start_call(now, RequestAction::StartCall(validate_text(user)?))
+    }
+
+    /// Like `call_user`, for a free dispatcher of this site who is online. If the previous callee did
+    /// not answer, the control group prefers another.
+    pub fn call_dispatch(&mut self, now: LocalTime) -> Result<(), RequestError> {
+        let unanswered_user = self.call.get_unanswered_callee().map(|user| user.0);
+        let call = DispatchCall { site: self.connections.get_site().0, unanswered_user };
+        self.start_call(now, RequestAction::CallDispatch(call))
+    }
+
+    fn start_call(&mut self, now: LocalTime, action: RequestAction) -> Result<(), RequestError> {
         if self.is_signed_out() {
             return Err(RequestError::SignedOut);
         }
@@ -281,7 +294,7 @@ impl Headset {
         if let Some(channel) = self.find_left_call() {
             self.leave_call(now, channel);
         }
-        // The control group answers a ringing call if `user` is its caller, and otherwise replaces it.
+        // The control group answers a ringing call if the callee is its caller, and otherwise replaces it.
         if !self.is_ringing() {
             self.end_call(now);
         }

@@ -61,6 +61,7 @@ pub(crate) struct PrivateCall {
     pub restored_channel: Option<ChannelId>,
     /// The version that started a call whose request was cancelled or had timed out.
     pub abandoned_at: Option<Version>,
+    unanswered_callee: Option<UserId>,
     burst_started_at: LocalTime,
     ring_at: Option<LocalTime>,
     idle_at: Option<LocalTime>,
@@ -90,6 +91,11 @@ impl PrivateCall {
         start_versions
             .any(|start| start == version || is_answered && start < version)
             .then_some(slice.id)
+    }
+
+    /// Returns the callee of the user's latest call, unless that user has answered.
+    pub fn get_unanswered_callee(&self) -> Option<UserId> {
+        self.unanswered_callee
     }
 
     pub fn is_idle(&self) -> bool {
@@ -146,6 +152,9 @@ impl PrivateCall {
             return;
         }
         outputs.emit_event(Event::CallChanged(status));
+        if let Some(call) = status {
+            self.unanswered_callee = (call.state == CallState::Calling).then_some(call.partner);
+        }
         let [previous_state, state] = [previous, status].map(|status| Some(status?.state));
         if (previous_state, state) == (Some(CallState::Calling), Some(CallState::Active))
             && has_button

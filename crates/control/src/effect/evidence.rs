@@ -86,6 +86,8 @@ pub(super) struct HeadsetEvidence {
     is_absent: bool,
     /// It has not ended its last session, so it may still run with its old view.
     pub may_be_running: bool,
+    /// It is unlocked, and its microphone and earpiece work.
+    can_converse: bool,
 }
 
 /// What is known of a headset's sessions, from the least to the most certain sign of one.
@@ -179,6 +181,10 @@ impl Evidence {
         if is_heard {
             headset.relays.push(relay);
             (headset.is_absent, headset.may_be_running) = (false, true);
+            let faults = report.device_faults.unwrap_or_default();
+            headset.can_converse = !(faults.is_microphone_lost
+                || faults.is_earpiece_lost
+                || report.device_details.is_some_and(|details| details.is_locked));
             // A new session may belong to a headset that has restarted.
             headset.applied =
                 report.applied.map(Into::into).max(headset.applied.filter(|_| was_heard));
@@ -288,6 +294,14 @@ impl Evidence {
     pub fn iter_possible_headsets(&self, user: UserId) -> impl Iterator<Item = HeadsetId> {
         self.iter_attached_headsets(user).filter(move |id| {
             self.classify_contact(&self.headsets[&(user, *id)]) >= Contact::CutOff
+        })
+    }
+
+    /// Returns whether a headset with a certificate of `user` is online, and fit for a call.
+    pub(crate) fn can_converse(&self, user: UserId) -> bool {
+        let mut headsets = self.iter_attached_headsets(user).map(|id| &self.headsets[&(user, id)]);
+        headsets.any(|headset| {
+            headset.can_converse && self.classify_contact(headset) == Contact::Online
         })
     }
 

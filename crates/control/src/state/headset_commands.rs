@@ -26,6 +26,10 @@ pub enum HeadsetAction {
     StartCall {
         callee: String,
     },
+    /// Calls the first of `candidates` who is free.
+    CallDispatch {
+        candidates: Vec<UserId>,
+    },
     AnswerCall(ChannelId),
     EndCall(ChannelId),
 }
@@ -62,7 +66,7 @@ pub struct HeadsetCommand {
     /// changes the scope of its key, so the key alone does not stop a late copy. From rules version 3.
     #[prost(uint64, optional, tag = 5)]
     pub(super) prepared_version: Option<u64>,
-    #[prost(oneof = "LoggedAction", tags = "10, 11, 12, 13, 14")]
+    #[prost(oneof = "LoggedAction", tags = "10, 11, 12, 13, 14, 300")]
     action: Option<LoggedAction>,
 }
 
@@ -79,6 +83,15 @@ enum LoggedAction {
     AnswerCall(u32),
     #[prost(uint32, tag = 14)]
     EndCall(u32),
+    /// From rules version 4.
+    #[prost(message, tag = 300)]
+    CallDispatch(CallCandidates),
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct CallCandidates {
+    #[prost(uint32, repeated, tag = 1)]
+    users: Vec<u32>,
 }
 
 impl HeadsetRequest {
@@ -125,6 +138,10 @@ impl HeadsetCommand {
             HeadsetAction::StartCall { callee } => {
                 LoggedAction::StartCall(callee.chars().take(2 * MAX_NAME_LENGTH).collect())
             }
+            HeadsetAction::CallDispatch { candidates } => {
+                let users = candidates.iter().map(|user| user.0).collect();
+                LoggedAction::CallDispatch(CallCandidates { users })
+            }
             HeadsetAction::AnswerCall(channel) => LoggedAction::AnswerCall(channel.0),
             HeadsetAction::EndCall(channel) => {
                 let user = state.snapshot.users.get(&state.snapshot.get_acting_user(request.user));
@@ -142,6 +159,10 @@ impl HeadsetCommand {
             prepared_version: None,
             action: Some(action),
         }
+    }
+
+    pub(crate) fn is_dispatch_call(&self) -> bool {
+        matches!(self.action, Some(LoggedAction::CallDispatch(_)))
     }
 
     fn require_sender<'a>(&self, snapshot: &'a Snapshot) -> Result<&'a User, Rejection> {
@@ -169,7 +190,9 @@ impl HeadsetCommand {
             Some(_) if is_pooled && sender.holding_changed_at.0 != self.holding_version => {
                 reject(Cause::Conflict, "the device's holder has changed since the request")
             }
-            Some(LoggedAction::StartCall(_)) if has_changed(sender) || has_changed(acting) => {
+            Some(LoggedAction::StartCall(_) | LoggedAction::CallDispatch(_))
+                if has_changed(sender) || has_changed(acting) =>
+            {
                 reject(Cause::Conflict, "the caller has changed since the request; try again")
             }
             Some(_) if has_changed(sender) => {
@@ -192,6 +215,9 @@ impl HeadsetCommand {
             }
             Some(LoggedAction::StartCall(callee)) => {
                 derive_call(snapshot, acting, callee, self.prepared_version.is_some())
+            }
+            Some(LoggedAction::CallDispatch(candidates)) => {
+                derive_dispatch_call(snapshot, acting, &candidates.users)
             }
             Some(LoggedAction::AnswerCall(id) | LoggedAction::EndCall(id))
                 if acting.call != Some(ChannelId(*id)) =>
@@ -235,6 +261,25 @@ fn derive_call(
         return check_operation(snapshot, AnswerCall { user: caller });
     }
     check_operation(snapshot, StartCall { caller, callee: snapshot.users[&id].name.to_string() })
+}
+
+fn derive_dispatch_call(
+    snapshot: &Snapshot,
+    caller: &User,
+    candidates: &[u32],
+) -> Result<Operation, Rejection> {
+    let mut rejection = Cause::UnknownUser.with_message("no dispatcher of this site is online");
+    for callee in candidates.iter().filter_map(|id| snapshot.users.get(&UserId(*id))) {
+        match derive_call(snapshot, caller, &callee.name, true) {
+            Ok(operation) => return Ok(operation),
+            Err(error) if error.cause() == Cause::Busy => {
+                rejection = Cause::Busy
+                    .with_message("each online dispatcher of this site is in another call")
+            }
+            Err(_) => {}
+        }
+    }
+    Err(rejection)
 }
 
 fn check_operation(

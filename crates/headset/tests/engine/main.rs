@@ -2,6 +2,7 @@
 
 mod calls;
 mod congestion;
+mod dispatch_calls;
 mod dormant;
 mod duplicates;
 mod duty;

@@ -24,6 +24,19 @@ pub enum RequestAction {
     /// Reverts the device's own sign-out, which its holder's badge has superseded.
     #[prost(message, tag = "15")]
     ResumeHolding(BadgeOwner),
+    #[prost(message, tag = "300")]
+    CallDispatch(DispatchCall),
+}
+
+/// A call to a dispatcher whom the control group chooses.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct DispatchCall {
+    /// Where the headset is.
+    #[prost(uint32, tag = "1")]
+    pub site: u32,
+    /// The callee of the headset's previous call, if that user did not answer.
+    #[prost(uint32, optional, tag = "2")]
+    pub unanswered_user: Option<u32>,
 }
 
 /// Identifies a badge without its value.
@@ -50,7 +63,7 @@ impl RequestAction {
         match self {
             Self::SignIn(_) | Self::ResumeHolding(_) => RequestKind::SignIn,
             Self::SignOut(()) => RequestKind::SignOut,
-            Self::StartCall(_) => RequestKind::StartCall,
+            Self::StartCall(_) | Self::CallDispatch(_) => RequestKind::StartCall,
             Self::AnswerCall(_) => RequestKind::AnswerCall,
             Self::EndCall(_) => RequestKind::EndCall,
         }
@@ -91,7 +104,7 @@ pub struct HeadsetRequest {
     /// For `RequestPhase::Commit`, the version of the reply that prepared the request.
     #[prost(uint64, tag = "5")]
     pub prepared_version: u64,
-    #[prost(oneof = "RequestAction", tags = "10, 11, 12, 13, 14, 15")]
+    #[prost(oneof = "RequestAction", tags = "10, 11, 12, 13, 14, 15, 300")]
     pub action: Option<RequestAction>,
 }
 

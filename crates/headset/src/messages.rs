@@ -155,6 +155,9 @@ impl Headset {
                 }
                 self.send_requests(now);
             }
+            RelayMessage::Evacuations(_)
+            | RelayMessage::EvacuationRefusal(_)
+            | RelayMessage::MessageChunk(_) => {}
             RelayMessage::ProbeReply(()) => {
                 self.link_monitor.record_probe_reply();
                 self.update_link_alarm(now);

@@ -6,6 +6,7 @@ pub mod confinement;
 pub mod datagram;
 pub mod diskless;
 pub mod distribution;
+pub mod evacuation;
 pub mod machine;
 pub mod recording;
 pub mod renewal;

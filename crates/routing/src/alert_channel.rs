@@ -17,13 +17,14 @@ impl ChannelId {
         Self(ALERT_FLAG | sender.0)
     }
 
-    /// Returns `None` unless this is an alert channel.
+    /// Returns `None` unless this is the channel of an emergency.
     pub fn get_alert_sender(self) -> Option<UserId> {
-        self.0.checked_sub(ALERT_FLAG).map(UserId)
+        self.0.checked_sub(ALERT_FLAG).filter(|_| self.get_evacuated_site().is_none()).map(UserId)
     }
 
+    /// Returns whether relays derive the channel, from an emergency or an evacuation.
     pub fn is_alert(self) -> bool {
-        self.get_alert_sender().is_some()
+        self.0 >= ALERT_FLAG
     }
 }
 

@@ -13,6 +13,7 @@ mod delta;
 mod description;
 mod editor;
 mod entities;
+mod evacuation_channel;
 mod gate;
 mod ids;
 mod losses;

@@ -58,13 +58,25 @@ pub enum HeadsetMessage {
     /// The relay answers with at most one `Reply`.
     #[prost(message, tag = "23")]
     Request(HeadsetRequest),
+    /// The active evacuations that the headset holds, after `Attached`; or the end of one that a
+    /// relay has sent as active. The relay verifies them, and answers with their current state.
+    #[prost(message, tag = "200")]
+    OfferEvacuations(crate::evacuation::Evacuations),
+    /// Sent to the primary at each change, and to each new primary.
+    #[prost(message, tag = "201")]
+    EvacuationReport(crate::evacuation::EvacuationReport),
+    /// The relay answers with `Evacuations` or `EvacuationRefusal`.
+    #[prost(message, tag = "202")]
+    EvacuationCommand(crate::evacuation::EvacuationCommand),
+    #[prost(message, tag = "203")]
+    RequestMessageChunk(crate::evacuation::MessageRequest),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
     #[prost(
         oneof = "HeadsetMessage",
-        tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 20, 21, 22, 23, 40"
+        tags = "1, 2, 3, 4, 5, 6, 7, 13, 14, 15, 20, 21, 22, 23, 40, 200, 201, 202, 203"
     )]
     message: Option<HeadsetMessage>,
 }
@@ -168,6 +180,10 @@ pub struct DeviceDetails {
     /// The relay files it under the session's user.
     #[prost(message, optional, tag = "20")]
     pub duty: Option<Duty>,
+    /// The site whose relays were near last, if it is not the headset's `site`. The headset sounds the
+    /// evacuations of both.
+    #[prost(uint32, optional, tag = "200")]
+    pub near_site: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]

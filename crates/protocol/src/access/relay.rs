@@ -60,13 +60,20 @@ pub enum RelayMessage {
     /// The session has become dormant, so its `Reachability` and `AlertChannels` are void.
     #[prost(message, tag = "8")]
     Dormant(()),
+    /// Those of the headset's sites, and of the sites that its user may evacuate, at their start and end.
+    #[prost(message, tag = "200")]
+    Evacuations(crate::evacuation::Evacuations),
+    #[prost(message, tag = "202")]
+    EvacuationRefusal(crate::evacuation::EvacuationRefusal),
+    #[prost(message, tag = "203")]
+    MessageChunk(crate::evacuation::MessageChunk),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
     #[prost(
         oneof = "RelayMessage",
-        tags = "1, 2, 3, 4, 5, 6, 7, 8, 13, 14, 15, 21, 22, 23, 24, 40"
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 13, 14, 15, 21, 22, 23, 24, 40, 200, 202, 203"
     )]
     message: Option<RelayMessage>,
 }

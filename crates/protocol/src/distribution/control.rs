@@ -36,11 +36,20 @@ pub enum ControlToRelay {
     /// The administration log has the loss of the `DiscardedRoutes` with this revision.
     #[prost(message, tag = "45")]
     LossRecorded(WireRevision),
+    /// A start, an end, or `Evacuation::is_logged`. One relay suffices to spread a start or an end.
+    #[prost(message, tag = "200")]
+    Evacuations(crate::evacuation::Evacuations),
+    /// Entries with `RollCallProgress::MarkedSafe`, which the relay stores and sends to each control node.
+    #[prost(message, tag = "201")]
+    RollCall(crate::evacuation::RollCall),
+    /// That of the relay's site, if `RelayReport::evacuation_message_version` is lower.
+    #[prost(message, tag = "203")]
+    EvacuationMessage(crate::evacuation::EvacuationMessage),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14, 22, 45")]
+    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14, 22, 45, 200, 201, 203")]
     message: Option<ControlToRelay>,
 }
 

@@ -42,11 +42,18 @@ pub enum RelayToControl {
     /// Sent with each status, until `ControlToRelay::LossRecorded`.
     #[prost(message, tag = "45")]
     Discarded(DiscardedRoutes),
+    /// All that the relay holds after connecting; then each start and end, once it is on the disk or
+    /// that write is overdue; and the end of one that a control node has sent as active.
+    #[prost(message, tag = "200")]
+    Evacuations(crate::evacuation::Evacuations),
+    /// All of this relay's entries after connecting, and then the changed ones.
+    #[prost(message, tag = "201")]
+    RollCall(crate::evacuation::RollCall),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30, 31, 45")]
+    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30, 31, 45, 200, 201")]
     message: Option<RelayToControl>,
 }
 
@@ -97,6 +104,9 @@ pub struct RelayReport {
     /// For how many headsets its forwarding threads can be the primary; 0 if it is unknown.
     #[prost(uint32, tag = "23")]
     pub listener_capacity: u32,
+    /// `EvacuationMessage::version` of the relay's site; 0 if it has none.
+    #[prost(uint64, tag = "200")]
+    pub evacuation_message_version: u64,
 }
 
 /// Routes that a relay gave up for a later lineage which never included them.

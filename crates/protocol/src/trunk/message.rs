@@ -39,6 +39,9 @@ pub enum TrunkMessage {
     /// Follows its `Alert` on a new connection.
     #[prost(message, tag = "16")]
     AlertRecipients(AlertRecipients),
+    /// All that the sender holds on a new connection, and then each change.
+    #[prost(message, tag = "200")]
+    Evacuations(crate::evacuation::Evacuations),
 }
 
 /// The users who may hold an alert. A restarted relay cannot derive the former crew members.
@@ -52,7 +55,7 @@ pub struct AlertRecipients {
 
 #[derive(Clone, PartialEq, Message)]
 struct Envelope {
-    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 13, 14, 15, 16")]
+    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 13, 14, 15, 16, 200")]
     message: Option<TrunkMessage>,
 }
 

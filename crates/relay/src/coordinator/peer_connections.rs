@@ -314,7 +314,8 @@ impl Coordinator {
                     self.handle_transport(now, event);
                 }
             }
-            Ok(TrunkMessage::Hello(_)) | Err(DecodeEnvelopeError::UnknownKind) => {}
+            Ok(TrunkMessage::Hello(_) | TrunkMessage::Evacuations(_))
+            | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%node, %error, "ignoring a relay's message"),
         }
     }

@@ -174,6 +174,9 @@ impl Coordinator {
                 self.replica.losses.remove_recorded(revision.into(), &mut self.replica.store)
             }
             ControlToRelay::Alert(alert) => self.merge_node_alert(now, None, alert),
+            ControlToRelay::Evacuations(_)
+            | ControlToRelay::RollCall(_)
+            | ControlToRelay::EvacuationMessage(_) => {}
             ControlToRelay::Reply(reply) => {
                 super::headset_requests::forward_reply(reply, &self.sessions, &mut self.outbox)
             }

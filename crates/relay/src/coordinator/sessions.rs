@@ -530,7 +530,7 @@ impl Coordinator {
                 session.statistics = Some(statistics);
                 self.report_session(now, user, headset);
             }
-            Ok(HeadsetMessage::Attach(_)) | Err(DecodeMessageError::UnknownKind) => {}
+            Ok(_) | Err(DecodeMessageError::UnknownKind) => {}
             Err(error) => {
                 tracing::warn!(%user, %error, "closing a headset's connection");
                 self.close_connection(now, connection);

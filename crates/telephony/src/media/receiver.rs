@@ -12,6 +12,7 @@ use serde::Serialize;
 use super::jitter_buffer::JitterBuffer;
 use super::resampler::Resampler;
 use super::source_latch::Sender;
+use super::srtp::SrtpState;
 use super::{MediaError, PayloadFormat, SourceFilter, SrtpKey};
 
 const MAX_DIGIT_COUNT: usize = 32;
@@ -48,7 +49,7 @@ pub struct ReceiverCounters {
 pub struct RtpReceiver {
     format: PayloadFormat,
     filter: SourceFilter,
-    srtp: Option<rtc_srtp::context::Context>,
+    srtp: SrtpState,
     ignored_ssrc: Option<u32>,
     sender: Option<Sender>,
     buffer: JitterBuffer,
@@ -66,10 +67,12 @@ impl RtpReceiver {
         filter: SourceFilter,
         key: Option<&SrtpKey>,
     ) -> Result<Self, MediaError> {
+        let mut srtp = SrtpState::default();
+        srtp.set_key(key)?;
         Ok(Self {
             format,
             filter,
-            srtp: key.map(SrtpKey::create_context).transpose()?,
+            srtp,
             ignored_ssrc: None,
             sender: None,
             buffer: JitterBuffer::new(format.codec)?,
@@ -79,6 +82,25 @@ impl RtpReceiver {
             digits: VecDeque::new(),
             counters: ReceiverCounters::default(),
         })
+    }
+
+    /// Applies a renegotiation. What it leaves unchanged keeps its state.
+    pub fn reconfigure(
+        &mut self,
+        format: PayloadFormat,
+        filter: SourceFilter,
+        key: Option<&SrtpKey>,
+    ) -> Result<(), MediaError> {
+        if format.codec != self.format.codec {
+            self.buffer = JitterBuffer::new(format.codec)?;
+            self.resampler = Resampler::create_upsampler(format.codec.get_sample_rate())?;
+        }
+        if filter != self.filter {
+            self.sender = None;
+            self.buffer.restart_stream();
+        }
+        (self.format, self.filter) = (format, filter);
+        self.srtp.set_key(key)
     }
 
     /// Drops the packets of `ssrc`, such as the line's own that a multicast group returns.
@@ -121,8 +143,9 @@ impl RtpReceiver {
         {
             return Err(DropReason::UnknownSource);
         }
-        let plaintext = (self.srtp.as_mut().map(|context| context.decrypt_rtp(bytes)).transpose())
-            .map_err(|_| DropReason::Unauthenticated)?;
+        let plaintext =
+            (self.srtp.context.as_mut().map(|context| context.decrypt_rtp(bytes)).transpose())
+                .map_err(|_| DropReason::Unauthenticated)?;
         let packet = RtpReader::new(plaintext.as_deref().unwrap_or(bytes))
             .map_err(|_| DropReason::Malformed)?;
         let payload_type = packet.payload_type();

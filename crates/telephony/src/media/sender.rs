@@ -5,6 +5,7 @@ use rtp_rs::RtpPacketBuilder;
 
 use super::codec::Encoder;
 use super::resampler::Resampler;
+use super::srtp::SrtpState;
 use super::{MediaError, PayloadFormat, SrtpKey};
 
 /// A header and 20 ms of any codec.
@@ -12,7 +13,7 @@ const MAX_PACKET_SIZE: usize = 256;
 
 pub struct RtpSender {
     format: PayloadFormat,
-    srtp: Option<rtc_srtp::context::Context>,
+    srtp: SrtpState,
     encoder: Encoder,
     /// `None` if the encoder takes 48 kHz.
     resampler: Option<Resampler>,
@@ -34,9 +35,11 @@ impl RtpSender {
     ) -> Result<Self, MediaError> {
         let encoder = Encoder::new(format.codec)?;
         let sample_rate = Some(encoder.get_sample_rate()).filter(|rate| *rate != SAMPLE_RATE);
+        let mut srtp = SrtpState::default();
+        srtp.set_key(key)?;
         Ok(Self {
             format,
-            srtp: key.map(SrtpKey::create_context).transpose()?,
+            srtp,
             encoder,
             resampler: sample_rate.map(Resampler::create_downsampler).transpose()?,
             ssrc: seed as u32,
@@ -47,6 +50,21 @@ impl RtpSender {
             samples: Vec::new(),
             payload: Vec::new(),
         })
+    }
+
+    /// Applies a renegotiation. The SSRC and the sequence numbers continue.
+    pub fn reconfigure(
+        &mut self,
+        format: PayloadFormat,
+        key: Option<&SrtpKey>,
+    ) -> Result<(), MediaError> {
+        if format.codec != self.format.codec {
+            Self { encoder: self.encoder, resampler: self.resampler, .. } =
+                Self::new(format, 0, None)?;
+            self.starts_talkspurt = true;
+        }
+        self.format = format;
+        self.srtp.set_key(key)
     }
 
     pub fn get_ssrc(&self) -> u32 {
@@ -68,7 +86,7 @@ impl RtpSender {
                 .timestamp((self.position / factor) as u32)
                 .payload(&self.payload)
                 .build_into(&mut packet);
-            match (length.map(|length| &packet[..length]), &mut self.srtp) {
+            match (length.map(|length| &packet[..length]), &mut self.srtp.context) {
                 (Ok(packet), None) => send_packet(packet),
                 (Ok(packet), Some(context)) => {
                     context.encrypt_rtp(packet).iter().for_each(|packet| send_packet(packet));

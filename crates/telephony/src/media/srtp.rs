@@ -31,8 +31,26 @@ impl fmt::Debug for SrtpKey {
     }
 }
 
+/// The state of one direction, which is plain RTP without a key.
+#[derive(Default)]
+pub(super) struct SrtpState {
+    key: Option<SrtpKey>,
+    pub context: Option<Context>,
+}
+
+impl SrtpState {
+    /// An unchanged key keeps its context, whose rollover counter the peer relies on.
+    pub fn set_key(&mut self, key: Option<&SrtpKey>) -> Result<(), MediaError> {
+        if self.key.as_ref() != key {
+            self.context = key.map(SrtpKey::create_context).transpose()?;
+            self.key = key.cloned();
+        }
+        Ok(())
+    }
+}
+
 impl SrtpKey {
-    pub(super) fn create_context(&self) -> Result<Context, MediaError> {
+    fn create_context(&self) -> Result<Context, MediaError> {
         let profile = match self.suite {
             SrtpSuite::AesCm128HmacSha1_80 => ProtectionProfile::Aes128CmHmacSha1_80,
             SrtpSuite::AesCm128HmacSha1_32 => ProtectionProfile::Aes128CmHmacSha1_32,

@@ -282,7 +282,9 @@ impl Controls {
             });
         ChannelStatus {
             name: channel.name.clone(),
-            can_speak: channel.speakers.contains_key(&view.user.id),
+            can_speak: channel.speakers.contains_key(&view.user.id)
+                && view.may_speak_in(channel.id),
+            is_speech_restricted: !view.may_speak_in(channel.id),
             is_selected: status.talk_channel == Some(channel.id),
             volume_percent: volume.get_percent(Some(channel.id)),
             priority: channel.priority,

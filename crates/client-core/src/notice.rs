@@ -200,6 +200,9 @@ pub struct DeviceStatus {
 pub struct ChannelStatus {
     pub name: Name,
     pub can_speak: bool,
+    /// The channel, or one that is patched to it, is safety-critical, and this device may only listen.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_speech_restricted: bool,
     pub is_selected: bool,
     pub volume_percent: u32,
     pub priority: bool,

@@ -119,6 +119,9 @@ impl Headset {
             self.add_alert_channels(&mut routes);
             self.views.talker_names.extend_view(&mut routes);
         }
+        if routes.profile != self.config.profile {
+            Arc::make_mut(&mut routes).profile = self.config.profile;
+        }
         let settings = self.lock.pending_settings.take_if(|_| wearer.is_some());
         let previous = self.routes.replace(routes.clone());
         let has_new_wearer =

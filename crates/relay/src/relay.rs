@@ -39,6 +39,7 @@ impl Relay {
     /// See [`Coordinator::set_wall_clock`].
     pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
         self.coordinator.set_wall_clock(now, time_ms);
+        self.exchange_values(now);
     }
 
     /// See [`Coordinator::start_drain`].

@@ -116,6 +116,7 @@ pub(crate) struct Readiness {
 }
 
 pub(crate) struct SessionSetup {
+    pub profile: quayvox_routing::Profile,
     pub connection: ConnectionId,
     pub user: UserId,
     /// The headset's site, unless it is this relay's.

@@ -1,6 +1,6 @@
 //! Writes a snapshot as a roster.
 
-use quayvox_routing::{Snapshot, UserKind, fold_name};
+use quayvox_routing::{Snapshot, fold_name};
 use rust_xlsxwriter::{Format, Workbook, XlsxError};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -38,7 +38,7 @@ pub fn export_roster(snapshot: &Snapshot, format: ExportFormat) -> Result<Vec<u8
 
 fn build_rows(snapshot: &Snapshot) -> impl Iterator<Item = Vec<String>> {
     let mut users: Vec<(_, [Vec<String>; 2])> =
-        snapshot.iter_users(UserKind::Person).map(|user| (user, Default::default())).collect();
+        snapshot.iter_employees().map(|user| (user, Default::default())).collect();
     let mut column_counts = [1; 2];
     for (user, channels) in &mut users {
         for membership in list_memberships(snapshot, user) {

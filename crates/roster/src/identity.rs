@@ -88,6 +88,9 @@ impl<'a> Identity<'a> {
             (_, _, Ok(user)) if user.kind != UserKind::Person => {
                 Self::Invalid(format!("{name:?} is a {}; a roster lists only people", user.kind))
             }
+            (_, _, Ok(user)) if !user.is_employee() => {
+                Self::Invalid(format!("{name:?} is a {}; a roster lists only staff", user.profile))
+            }
             (number, _, Ok(user)) if number.is_none() || user.number.is_none() => {
                 Self::Existing(user)
             }

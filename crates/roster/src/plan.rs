@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use quayvox_routing::operation::{AddChannel, AddUser, UpdateUser};
 use quayvox_routing::{
     ApplyChangeError, ChannelId, EntityKind, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT,
-    NameResolver, Operation, Snapshot, User, UserId, UserKind, fold_name, fold_number,
-    normalize_name, normalize_spacing, qualify_name,
+    NameResolver, Operation, Snapshot, User, UserId, fold_name, fold_number, normalize_name,
+    normalize_spacing, qualify_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -413,7 +413,7 @@ impl Planner<'_> {
 }
 
 fn iter_user_names(snapshot: &Snapshot) -> impl Iterator<Item = &str> {
-    snapshot.iter_users(UserKind::Person).map(|user| &*user.name)
+    snapshot.iter_employees().map(|user| &*user.name)
 }
 
 /// Applies those of `operations` that assign a name or a number, which may clash with another user's.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use quayvox_routing::{EntityKind, NameResolver, Operation, Snapshot, UserKind};
+use quayvox_routing::{EntityKind, NameResolver, Operation, Snapshot};
 
 use crate::identity::Identity;
 use crate::plan::list_memberships;
@@ -48,7 +48,7 @@ impl Plan {
         for user in unlisted.into_iter().map(|id| &snapshot.users[id]) {
             let (mut left_channels, mut is_kept) = (Vec::new(), false);
             for channel in snapshot.iter_user_channels(user).filter(|channel| {
-                user.kind == UserKind::Person
+                user.is_employee()
                     && self.replaced_channels.contains(&channel.id)
                     && match channel.speakers.contains_key(&user.id) {
                         true => roster.sets_talk_channels,

@@ -88,6 +88,15 @@ pub fn describe_operation(operation: &Operation) -> String {
         O::AddDevice(AddDevice { label, site }) => {
             format!("add device {label}{}", format_field("site", site))
         }
+        O::AddExternalUser(add) => {
+            format!("add {} {}{}", add.profile(), add.name, format_field("site", &add.site))
+        }
+        O::SetHeadsetProfile(set) => {
+            format!("make headset {} of {} a {}", set.headset, set.user, set.profile())
+        }
+        O::AllowPages(AllowPages { channel, allowed }) => {
+            format!("{} pages to speak in {channel}", if *allowed { "allow" } else { "forbid" })
+        }
         O::ChangeBadge(ChangeBadge { user }) => format!("change the badge of {user}"),
         O::SignIn(SignIn { device, user }) => format!("sign in {user} on {device}"),
         O::SignOut(SignOut { device }) => format!("sign out the holder of {device}"),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 
-use crate::{ChannelId, HeadsetId, RightId, Route, SiteId, SpeakRight, UserId, Version};
+use crate::{ChannelId, HeadsetId, Profile, RightId, Route, SiteId, SpeakRight, UserId, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
@@ -61,6 +61,11 @@ pub struct User {
     pub call: Option<ChannelId>,
     /// Of a browser user: the sites of its account. Empty means all.
     pub sites: Vec<SiteId>,
+    /// Of each headset that is not in `headset_profiles`. It also limits the user's routes.
+    pub profile: Profile,
+    pub headset_profiles: Vec<(HeadsetId, Profile)>,
+    /// When relays stop serving the user's headsets, in Unix milliseconds.
+    pub expires_at_ms: Option<i64>,
     /// The last change to these fields, or to one of the user's speak rights.
     pub changed_at: Version,
     /// See [`Self::get_edit_version`]. `None` means `changed_at`.
@@ -135,6 +140,8 @@ pub struct ChannelSlice {
     /// Louder than all other speech, with no limit on a burst's duration. It implies `priority`.
     pub evacuation: bool,
     pub recorded: bool,
+    /// Workers' pages may speak here although it is safety-critical.
+    pub allows_pages: bool,
     /// Present if [`ChannelId::is_call`].
     pub call: Option<Call>,
     /// In id order.
@@ -171,7 +178,13 @@ pub struct Channel {
 impl Channel {
     /// Returns what an operator sets on the channel itself, for comparison.
     pub fn collect_settings(&self) -> impl PartialEq {
-        let flags = [self.priority, self.safety_critical, self.evacuation, self.recorded];
+        let flags = [
+            self.priority,
+            self.safety_critical,
+            self.evacuation,
+            self.recorded,
+            self.allows_pages,
+        ];
         (&self.name, self.site, flags, Vec::from_iter(self.patches.iter().map(|link| link.channel)))
     }
 }

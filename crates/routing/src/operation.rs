@@ -227,7 +227,32 @@ define_operations! { public {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         #[prost(string, repeated, tag = 2)] pub companions: Vec<String>,
     }
+    /// Sets whether workers' pages may speak in the channel while it is safety-critical.
+    AllowPages = 282 {
+        #[prost(string, tag = 1)] pub channel: String,
+        #[prost(bool, tag = 2)] pub allowed: bool,
+    }
 } internal {
+    /// Adds a guest, a line or an announcement. All of its headsets have `profile`.
+    AddExternalUser = 280 {
+        #[prost(string, tag = 1)] pub name: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(string, optional, tag = 2)] pub site: Option<String>,
+        #[serde(with = "crate::capabilities::profile_name")]
+        #[cfg_attr(feature = "openapi", schema(value_type = crate::Profile))]
+        #[prost(enumeration = "crate::Profile", tag = 3)] pub profile: i32,
+        /// In Unix milliseconds.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[prost(int64, optional, tag = 4)] pub expires_at_ms: Option<i64>,
+    }
+    /// Follows the headset's `AddHeadset`, in the same change.
+    SetHeadsetProfile = 281 {
+        #[prost(string, tag = 1)] pub user: String,
+        #[prost(uint32, tag = 2)] pub headset: u32,
+        #[serde(with = "crate::capabilities::profile_name")]
+        #[cfg_attr(feature = "openapi", schema(value_type = crate::Profile))]
+        #[prost(enumeration = "crate::Profile", tag = 3)] pub profile: i32,
+    }
     /// Also signs out the device's previous holder, and the user's previous device.
     SignIn = 54 {
         #[prost(string, tag = 1)] pub device: String,
@@ -327,11 +352,12 @@ impl Operation {
         )
     }
 
-    /// Only an admin may change sites, nodes, and what is recorded.
+    /// Only an admin may change sites, nodes, what is recorded, and where pages may speak.
     pub fn needs_admin(&self) -> bool {
         match self {
             Self::AddChannel(add) => add.recorded,
             Self::UpdateChannel(update) => update.recorded.is_some(),
+            Self::AllowPages(_) => true,
             _ => self.changes_topology(),
         }
     }
@@ -348,6 +374,8 @@ impl Operation {
             | Self::Mute(Mute { user })
             | Self::Unmute(Unmute { user })
             | Self::AddHeadset(AddHeadset { user, .. })
+            | Self::AddExternalUser(AddExternalUser { name: user, .. })
+            | Self::SetHeadsetProfile(SetHeadsetProfile { user, .. })
             | Self::AddDevice(AddDevice { label: user, .. })
             | Self::SignOut(SignOut { device: user })
             | Self::SignIn(SignIn { user, .. })

@@ -57,7 +57,9 @@ macro_rules! visit_names {
                 }
                 return;
             }
-            O::AddUser(AddUser { name, site, .. }) | O::AddDevice(AddDevice { label: name, site }) => {
+            O::AddUser(AddUser { name, site, .. })
+            | O::AddExternalUser(AddExternalUser { name, site, .. })
+            | O::AddDevice(AddDevice { label: name, site }) => {
                 (User, None, Some(name), site.into(), [None, None])
             }
             O::UpdateUser(UpdateUser { user, name, site, .. }) => {
@@ -75,7 +77,7 @@ macro_rules! visit_names {
                 }
                 return;
             }
-            O::RemoveChannel(RemoveChannel { channel }) => {
+            O::RemoveChannel(RemoveChannel { channel }) | O::AllowPages(AllowPages { channel, .. }) => {
                 (Channel, Some(channel), None, None, [None, None])
             }
             O::Join(Join { user, channel, .. }) | O::Leave(Leave { user, channel }) => {
@@ -89,6 +91,7 @@ macro_rules! visit_names {
             | O::ChangeBadge(ChangeBadge { user })
             | O::Mute(Mute { user })
             | O::Unmute(Unmute { user })
+            | O::SetHeadsetProfile(SetHeadsetProfile { user, .. })
             | O::AddHeadset(AddHeadset { user, .. })
             | O::RevokeHeadset(RevokeHeadset { user, .. }) => {
                 (User, Some(user), None, None, [None, None])
@@ -126,6 +129,7 @@ impl Operation {
     pub fn get_name_change(&self) -> Option<(EntityKind, Option<&str>, Option<&str>)> {
         Some(match self {
             Self::AddUser(add) => (User, None, Some(&add.name)),
+            Self::AddExternalUser(add) => (User, None, Some(&add.name)),
             Self::AddDevice(add) => (User, None, Some(&add.label)),
             Self::UpdateUser(update) => (User, Some(&update.user), Some(update.name.as_ref()?)),
             Self::RemoveUser(remove) => (User, Some(&remove.user), None),

@@ -61,6 +61,7 @@ pub struct Snapshot {
     pub(crate) channel_ids: NameIndex<ChannelId>,
     pub(crate) patched_channels: OrdSet<ChannelId>,
     pub(crate) browser_users: OrdSet<UserId>,
+    pub(crate) external_users: OrdSet<UserId>,
     pub(crate) created: records::CreatedCounts,
 }
 
@@ -112,6 +113,11 @@ impl Snapshot {
 
     pub fn iter_users(&self, kind: UserKind) -> impl Iterator<Item = &Arc<User>> {
         self.users.values().filter(move |user| user.kind == kind)
+    }
+
+    /// See [`User::is_employee`].
+    pub fn iter_employees(&self) -> impl Iterator<Item = &Arc<User>> {
+        self.users.values().filter(|user| user.is_employee())
     }
 
     /// Omits the devices.

@@ -19,6 +19,8 @@ pub struct View {
     pub call: Option<Arc<ChannelSlice>>,
     /// The speakers of each large channel, whose slice need not list them.
     pub summaries: BTreeMap<ChannelId, SpeakerRuns>,
+    /// Of the headset that holds this view, which sets it: a pooled device's is not in `user`.
+    pub profile: Profile,
 }
 
 /// A whole view, or its difference from an exact base.
@@ -78,7 +80,15 @@ impl View {
             slices.into_iter().partition(|slice| user.channels.contains(&slice.id));
         let call = patched.extract_if(.., |slice| Some(slice.id) == user.call).next();
         let revision = Revision { lineage, version };
-        Self { revision, user, channels, patched, call, summaries: BTreeMap::new() }
+        Self {
+            revision,
+            user,
+            channels,
+            patched,
+            call,
+            summaries: BTreeMap::new(),
+            profile: Profile::Standard,
+        }
     }
 
     /// Returns everything that the user hears: channels, patched channels and the call.
@@ -117,6 +127,7 @@ impl View {
     pub fn get_talk_route(&self, channel: ChannelId) -> Option<Route> {
         let (lineage, talker) = (self.revision.lineage, self.user.id);
         let right = self.get_speak_right(talker, channel).filter(|right| !right.muted)?;
+        self.may_speak_in(channel).then_some(())?;
         let patch_version = self.get_channel(channel).map(|slice| slice.patched_at);
         let grant = right.speak_since.max(patch_version.unwrap_or_default());
         Some(Route { lineage, talker, channel, grant })
@@ -127,6 +138,7 @@ impl View {
     pub fn is_route_valid(&self, route: &Route) -> bool {
         let right = self.get_speak_right(route.talker, route.channel);
         evaluate_gate(self.revision, route, right, route.talker == self.user.id) == Verdict::Pass
+            && self.may_speak_in(route.channel)
     }
 
     /// Evaluates the gate with this view's user as the listener.

@@ -68,5 +68,11 @@ fn is_new_change(command: &ChangeCommand) -> bool {
 
 fn is_new_operation(operation: &Operation) -> bool {
     matches!(operation, Operation::SetNodeRoom(_))
+        || matches!(
+            operation,
+            Operation::AddExternalUser(_)
+                | Operation::SetHeadsetProfile(_)
+                | Operation::AllowPages(_)
+        )
         || matches!(operation, Operation::RemovePatch(removal) if !removal.companions.is_empty())
 }

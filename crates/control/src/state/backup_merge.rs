@@ -333,7 +333,12 @@ impl State {
             if self.snapshot.find_same_user(&user).is_none() {
                 headsets.retain(|headset| user.headsets.contains(headset));
             }
-            Arc::make_mut(&mut restored.users[&id]).headsets = headsets;
+            let user = Arc::make_mut(&mut restored.users[&id]);
+            let running = self.snapshot.users.get(&id);
+            user.headset_profiles =
+                running.map(|own| own.headset_profiles.clone()).unwrap_or_default();
+            user.headset_profiles.retain(|(headset, _)| headsets.contains(headset));
+            user.headsets = headsets;
         }
     }
 }

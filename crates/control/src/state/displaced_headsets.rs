@@ -51,7 +51,9 @@ impl DisplacedHeadsets {
         for (id, user) in restored.users.clone() {
             let owner = self.find_owner(&user, shares_user_ids);
             if let Some(owner) = owner.filter(|_| user.headsets.is_empty()) {
-                Arc::make_mut(&mut restored.users[&id]).headsets = owner.headsets.clone();
+                let user = Arc::make_mut(&mut restored.users[&id]);
+                user.headsets = owner.headsets.clone();
+                user.headset_profiles = owner.headset_profiles.clone();
             }
         }
     }

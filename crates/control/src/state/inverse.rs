@@ -168,6 +168,13 @@ impl InverseBuilder<'_> {
             }
             _ => {}
         }
+        let allowed = self.after.channels.get(&id).is_some_and(|new| new.allows_pages);
+        if let Some(old) = self.before.channels.get(&id).filter(|old| old.allows_pages != allowed) {
+            self.push(
+                Phase::Route,
+                AllowPages { channel: old.name.to_string(), allowed: !allowed },
+            );
+        }
     }
 
     /// Splits each patch that differs into the earlier ones in it, because a new link cuts the bursts
@@ -230,6 +237,7 @@ impl InverseBuilder<'_> {
         let number = old.number.as_deref().map(String::from);
         match new {
             None if old.kind == UserKind::Browser || old.badge_serial > 0 => return None,
+            None if !old.get_capabilities().is_staff => return None,
             None if old.kind == UserKind::Device => {
                 self.push(Phase::Add, AddDevice { label: name, site })
             }

@@ -28,6 +28,8 @@ pub enum TalkError {
     Muted,
     #[error("the user has no speak right on the selected channel; select another")]
     NoSpeakRight,
+    #[error("this device may not speak on a safety-critical channel; use a headset")]
+    SafetyCritical,
     #[error("the selected channel changed after the press; press again")]
     ChannelChanged,
     #[error("talk_mode is off")]

@@ -498,6 +498,8 @@ impl Transmitter {
         let view = context.routes.ok_or(TalkError::NoView)?;
         if view.user.muted {
             return Err(TalkError::Muted);
+        } else if channel.is_some_and(|channel| !view.may_speak_in(channel)) {
+            return Err(TalkError::SafetyCritical);
         }
         channel.and_then(|channel| view.get_talk_route(channel)).ok_or(TalkError::NoSpeakRight)
     }
@@ -628,6 +630,7 @@ impl Transmitter {
             Err(TalkError::Muted) => Cue::TalkingWhileMuted,
             Err(TalkError::SignedOut) => Cue::SignedOut,
             _ if context.alarms.is_link_lost() => Cue::LinkLost,
+            Err(TalkError::SafetyCritical) => Cue::NoTalkChannel,
             Err(TalkError::NoSpeakRight)
                 if self.selection.is_suspended
                     || context.store.get_record().talk_selection.is_some() =>

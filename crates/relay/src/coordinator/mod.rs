@@ -18,6 +18,7 @@ mod discarded_routes;
 mod dormant;
 mod duties;
 mod duty_table;
+mod expiry;
 mod headset_requests;
 mod health;
 mod ingress;
@@ -161,7 +162,10 @@ impl Coordinator {
     pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
         self.recorders.set_wall_clock(now, time_ms);
         self.alerts.set_wall_clock(now, time_ms);
-        self.reports.wall_clock_ms = Some(time_ms);
+        let previous_ms = self.reports.wall_clock_ms.replace(time_ms);
+        if previous_ms.is_none_or(|previous_ms| previous_ms / 1000 != time_ms / 1000) {
+            self.end_expired_sessions(now);
+        }
     }
 
     pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) {

@@ -292,6 +292,7 @@ impl Coordinator {
         let setup = Box::new(SessionSetup {
             connection,
             user,
+            profile: snapshot.get_headset_profile(user, headset),
             remote_site: self.find_remote_site(SiteId(attach.site)),
             address: handshake.address,
             link,
@@ -396,6 +397,7 @@ impl Coordinator {
     ) -> Result<(), RefusalReason> {
         let is_enrolled = |snapshot: &Snapshot| snapshot.is_enrolled(user, headset);
         match &self.snapshot {
+            _ if self.has_expired(user) => Err(RefusalReason::NotEnrolled),
             Some(snapshot) if is_enrolled(snapshot) => Ok(()),
             _ if self.replica.get_head().is_some_and(is_enrolled) => {
                 Err(RefusalReason::Unavailable)

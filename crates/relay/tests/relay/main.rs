@@ -1,6 +1,7 @@
 //! Real relays with mock headsets and a mock control node, on a lossless network in virtual time.
 
 mod alerts;
+mod capabilities;
 mod detour;
 mod failover;
 mod faulty_headset;

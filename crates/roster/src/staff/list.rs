@@ -3,9 +3,7 @@
 use std::collections::hash_map::Entry as MapEntry;
 use std::collections::{HashMap, HashSet};
 
-use quayvox_routing::{
-    User, UserKind, fold_name, fold_number, normalize_number, normalize_spacing,
-};
+use quayvox_routing::{User, fold_name, fold_number, normalize_number, normalize_spacing};
 
 use super::plan::shares_word;
 use super::{PersonEntry, StatusValues, SyncPlan, SyncPlanner};
@@ -89,7 +87,7 @@ impl StaffList {
         }
         // A row that has an issue may be anyone's.
         let has_issue = planner.has_issue();
-        for user in snapshot.iter_users(UserKind::Person).filter(|_| !has_issue) {
+        for user in snapshot.iter_employees().filter(|_| !has_issue) {
             let Some(number) = user.number.as_ref().filter(|_| !listed_users.contains(&user.id))
             else {
                 continue;

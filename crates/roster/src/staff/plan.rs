@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use quayvox_routing::operation::{AddUser, ChangeBadge, RemoveUser, UpdateUser};
 use quayvox_routing::{
     Applied, ApplyChangeError, Change, EntityKind, MAX_OPERATION_COUNT, NameResolver, Operation,
-    Snapshot, User, UserId, UserKind, fold_number, normalize_name, normalize_spacing, qualify_name,
+    Snapshot, User, UserId, fold_number, normalize_name, normalize_spacing, qualify_name,
     transliterate_name,
 };
 
@@ -130,7 +130,7 @@ impl<'a> SyncPlanner<'a> {
         let user = by_number.or_else(|| {
             let name = self.resolver.resolve_name(EntityKind::User, &entry.name);
             let user = self.snapshot.find_user(&name)?;
-            (user.kind == UserKind::Person && user.number.is_none()).then_some(user)
+            (user.is_employee() && user.number.is_none()).then_some(user)
         });
         user.map(AsRef::as_ref)
     }
@@ -320,7 +320,7 @@ impl<'a> SyncPlanner<'a> {
     /// An export can be truncated, filtered, or sorted by one column only.
     fn plan_confirmation(&mut self) {
         let reasons = &mut self.plan.preview.confirmation_reasons;
-        let person_count = self.snapshot.iter_users(UserKind::Person).count();
+        let person_count = self.snapshot.iter_employees().count();
         let exceeds_limit = |count: usize| count * 100 > person_count * MAX_UNCONFIRMED_PERCENT;
         if exceeds_limit(self.leavers.len()) {
             reasons.push(format!(

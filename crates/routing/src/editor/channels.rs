@@ -80,6 +80,7 @@ impl Snapshot {
         }
         if let Some(safety_critical) = operation.safety_critical {
             self.edit_slice(id).safety_critical = safety_critical;
+            self.check_external_memberships()?;
         }
         Ok(())
     }
@@ -153,8 +154,9 @@ impl Snapshot {
             user.channels.insert(index, channel.id);
             channel.listeners.insert(user.id);
         }
+        let external_user = (!user.get_capabilities().is_staff).then_some(user.id);
         membership.set_speak_right(may_speak, edits);
-        Ok(())
+        external_user.map_or(Ok(()), |id| self.check_memberships(id))
     }
 
     /// Returns whether the user had the speak right.

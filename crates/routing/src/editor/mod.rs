@@ -7,6 +7,7 @@ mod devices;
 mod nodes;
 mod patches;
 mod prepared;
+mod profiles;
 mod rights;
 mod user_names;
 mod users;
@@ -86,6 +87,14 @@ pub enum OperationError {
     AmbiguousName { name: String, count: usize, candidates: String },
     #[error("{name:?} is a {kind}")]
     WrongKind { name: String, kind: UserKind },
+    #[error("this does not apply to the {profile} {name:?}")]
+    UnexpectedProfile { name: String, profile: Profile },
+    #[error("the {profile} {user:?} {limit}")]
+    Confined { user: String, profile: Profile, limit: &'static str },
+    #[error(
+        "the {profile} {user:?} would be in the safety-critical channel {channel:?}, or in one that is patched to it; it cannot be supervised, so remove it or use another channel"
+    )]
+    UnsupervisedMember { user: String, profile: Profile, channel: String },
     #[error("{target:?} is outside the sites of browser user {user:?}")]
     OutsideSites { user: String, target: String },
     #[error("user {0:?} is in another call")]
@@ -149,6 +158,9 @@ impl Snapshot {
             Operation::AddHeadset(operation) => self.add_headset(operation),
             Operation::RevokeHeadset(operation) => self.revoke_headset(operation),
             Operation::AddDevice(operation) => self.add_device(operation),
+            Operation::AddExternalUser(operation) => self.add_external_user(operation),
+            Operation::SetHeadsetProfile(operation) => self.set_headset_profile(operation),
+            Operation::AllowPages(operation) => self.allow_pages(operation),
             Operation::ChangeBadge(operation) => self.change_badge(&operation.user),
             Operation::SignIn(operation) => self.sign_in_user(operation),
             Operation::SignOut(operation) => self.sign_out_device(&operation.device),

@@ -29,7 +29,7 @@ impl Snapshot {
                 }
             }
         }
-        Ok(())
+        self.check_external_memberships()
     }
 
     pub(super) fn remove_patch(&mut self, operation: &RemovePatch) -> EditResult {

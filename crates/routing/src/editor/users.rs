@@ -14,12 +14,14 @@ impl Snapshot {
         Ok(self.require_user(name)?.id)
     }
 
+    /// Only an employee matches `kinds` that are just [`UserKind::Person`].
     pub(super) fn resolve_user_of_kind(
         &self,
         name: &str,
         kinds: &[UserKind],
     ) -> EditResult<UserId> {
         match self.require_user(name)? {
+            user if kinds == [user.kind] => user.require_staff().map(|()| user.id),
             user if kinds.contains(&user.kind) => Ok(user.id),
             user => Err(OperationError::WrongKind { name: user.name.to_string(), kind: user.kind }),
         }
@@ -93,6 +95,9 @@ impl Snapshot {
         let id = self.resolve_user_of_kind(&operation.user, kinds)?;
         if operation.name.is_some() || operation.number.is_some() {
             let old = self.users[&id].clone();
+            if old.get_capabilities().is_confined && operation.name.as_deref() != Some(&old.name) {
+                return Err(old.build_confinement_error("keeps its name"));
+            }
             // A client may send back the qualified name that it was shown.
             let name = operation.name.as_deref().filter(|name| *name != old.build_reference());
             let number = operation.number.as_deref().or(old.number.as_deref());
@@ -121,6 +126,7 @@ impl Snapshot {
         self.release_user_name(id)?;
         self.users.remove(&id);
         self.browser_users.remove(&id);
+        self.external_users.remove(&id);
         Ok(())
     }
 
@@ -150,6 +156,9 @@ impl Snapshot {
         if user.headsets.len() >= MAX_HEADSETS_PER_USER {
             return Err(OperationError::TooManyHeadsets(user.name.to_string()));
         }
+        if user.get_capabilities().is_confined && !user.headsets.is_empty() {
+            return Err(user.build_confinement_error("works on one device"));
+        }
         user.headsets.push(headset);
         Ok(())
     }
@@ -161,6 +170,7 @@ impl Snapshot {
             return Err(OperationError::UnknownHeadset { user: user.name.to_string(), headset });
         }
         user.headsets.retain(|enrolled| *enrolled != headset);
+        user.headset_profiles.retain(|(id, _)| *id != headset);
         if let User { id, kind: UserKind::Device, .. } = *user
             && user.headsets.is_empty()
         {

@@ -47,6 +47,20 @@ pub(crate) struct UserRecord {
     badge_serial: u32,
     #[prost(uint64, optional, tag = 20)]
     edited_at: Option<u64>,
+    #[prost(enumeration = "Profile", tag = 280)]
+    profile: i32,
+    #[prost(message, repeated, tag = 281)]
+    headset_profiles: Vec<HeadsetProfileRecord>,
+    #[prost(int64, optional, tag = 282)]
+    expires_at_ms: Option<i64>,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+struct HeadsetProfileRecord {
+    #[prost(uint32, tag = 1)]
+    headset: u32,
+    #[prost(enumeration = "Profile", tag = 2)]
+    profile: i32,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -114,6 +128,8 @@ pub(crate) struct SliceRecord {
     patches: Vec<PatchLinkRecord>,
     #[prost(uint64, tag = 12)]
     patched_at: u64,
+    #[prost(bool, tag = 280)]
+    allows_pages: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -157,6 +173,14 @@ impl From<&User> for UserRecord {
             holding_changed_at: user.holding_changed_at.0,
             call: user.call.map(|id| id.0),
             sites: user.sites.iter().map(|id| id.0).collect(),
+            profile: user.profile.into(),
+            headset_profiles: (user.headset_profiles.iter())
+                .map(|&(id, profile)| HeadsetProfileRecord {
+                    headset: id.0,
+                    profile: profile.into(),
+                })
+                .collect(),
+            expires_at_ms: user.expires_at_ms,
         }
     }
 }
@@ -184,6 +208,11 @@ impl From<&UserRecord> for User {
             holding_changed_at: Version(record.holding_changed_at),
             call: record.call.map(ChannelId),
             sites: record.sites.iter().copied().map(SiteId).collect(),
+            profile: record.profile(),
+            headset_profiles: (record.headset_profiles.iter())
+                .map(|record| (HeadsetId(record.headset), record.profile()))
+                .collect(),
+            expires_at_ms: record.expires_at_ms,
         }
     }
 }
@@ -216,6 +245,7 @@ impl SliceRecord {
             safety_critical: slice.safety_critical,
             evacuation: slice.evacuation,
             recorded: slice.recorded,
+            allows_pages: slice.allows_pages,
             patched_at: slice.patched_at.0,
             call: slice.call.map(|Call { caller, callee, is_answered }| CallRecord {
                 caller: caller.0,
@@ -260,6 +290,7 @@ impl SliceRecord {
             safety_critical: self.safety_critical,
             evacuation: self.evacuation,
             recorded: self.recorded,
+            allows_pages: self.allows_pages,
             patched_at: Version(self.patched_at),
             call: self.call.map(|CallRecord { caller, callee, is_answered }| Call {
                 caller: UserId(caller),

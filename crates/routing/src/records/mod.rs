@@ -157,7 +157,7 @@ struct ChangeRecord {
 struct OperationRecord {
     #[prost(
         oneof = "Operation",
-        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 26, 40, 41, 42, 50, 51, 52, 53, 54, 55, 56, 57, 58, 59"
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 26, 40, 41, 42, 50, 51, 52, 53, 54, 55, 56, 57, 58, 59, 280, 281, 282"
     )]
     operation: Option<Operation>,
 }
@@ -308,6 +308,7 @@ impl Snapshot {
                 snapshot.number_ids.insert(&fold_number(number), user.id);
             }
             snapshot.browser_users.extend((user.kind == UserKind::Browser).then_some(user.id));
+            snapshot.external_users.extend((!user.get_capabilities().is_staff).then_some(user.id));
             snapshot.users.insert(user.id, Arc::new(user));
         }
         // A repeated id would leave names and listeners that the content hash does not cover.

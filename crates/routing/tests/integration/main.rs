@@ -2,6 +2,7 @@
 
 mod active_relays;
 mod alert_audience;
+mod capabilities;
 mod changes;
 mod content;
 mod limits;

@@ -24,6 +24,7 @@ fn a_panic_on_a_headsets_datagram_costs_only_its_session() {
     };
     for index in 0..2 {
         let setup = Box::new(SessionSetup {
+            profile: Default::default(),
             is_dormant: false,
             accepts_dormant: false,
             connection: ConnectionId(index.into()),

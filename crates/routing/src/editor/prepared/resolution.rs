@@ -47,10 +47,7 @@ pub(super) fn resolve_records(
 fn resolve_operation(base: &Snapshot, operation: &Operation, max_version: Version) -> Resolution {
     let name = operation.get_user_name().filter(|_| !matches!(operation, Operation::AddUser(_)));
     let user = name.and_then(|name| base.find_user(name)).map(|user| {
-        (
-            user.id,
-            user.changed_at > max_version || user.call.is_some() || user.kind != UserKind::Person,
-        )
+        (user.id, user.changed_at > max_version || user.call.is_some() || !user.is_employee())
     });
     let find_channel = |name: &str| base.channel_ids.get(&fold_name(name));
     let operation = user.and_then(|_| match operation {

@@ -1,0 +1,159 @@
+//! What a headset may do. See `journal/capabilities-and-guests.md`.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::*;
+
+/// A stored set of [`Capabilities`]. A headset gets its profile at enrolment, and keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, prost::Enumeration)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+#[repr(i32)]
+pub enum Profile {
+    Standard = 0,
+    /// The worker's page, as a personal headset or a pooled device.
+    Page = 1,
+    /// A visitor's page.
+    Guest = 2,
+    /// A telephone or radio line of a bridge.
+    Line = 3,
+    /// An audio file that plays to a channel.
+    Announcement = 4,
+}
+
+/// The part that a headset may have in a safety-critical channel, or in one that is patched to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SafetyAccess {
+    Full,
+    /// It speaks only where [`ChannelSlice::allows_pages`] is set.
+    Listen,
+    /// Its user cannot be a member.
+    None,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Capabilities {
+    pub safety_access: SafetyAccess,
+    /// Its user is an employee or a pooled device: rosters and staff lists manage it, and it can have
+    /// a number, a badge and the dispatcher right.
+    pub is_staff: bool,
+    /// It can call anyone by name, and so learn who exists. Without this it can call only dispatchers.
+    pub sees_directory: bool,
+    /// Its user has at most one channel and one headset, and keeps its name.
+    pub is_confined: bool,
+}
+
+impl Profile {
+    pub const fn get_capabilities(self) -> Capabilities {
+        let (safety_access, is_staff, sees_directory, is_confined) = match self {
+            Self::Standard => (SafetyAccess::Full, true, true, false),
+            Self::Page => (SafetyAccess::Listen, true, true, false),
+            Self::Guest => (SafetyAccess::None, false, false, true),
+            Self::Line => (SafetyAccess::None, false, true, false),
+            Self::Announcement => (SafetyAccess::None, false, false, false),
+        };
+        Capabilities { safety_access, is_staff, sees_directory, is_confined }
+    }
+
+    /// For `#[serde(skip_serializing_if)]`.
+    pub fn is_standard(&self) -> bool {
+        *self == Self::Standard
+    }
+
+    /// Returns whether a headset may speak in `slice`, given its user's speak right. `find_slice`
+    /// looks up the channels that are patched to it; an unknown one counts as safety-critical.
+    #[inline]
+    pub fn may_speak_in<'a>(
+        self,
+        slice: &'a ChannelSlice,
+        find_slice: impl Fn(ChannelId) -> Option<&'a ChannelSlice>,
+    ) -> bool {
+        let access = self.get_capabilities().safety_access;
+        let is_allowed = |slice: &ChannelSlice| {
+            !slice.safety_critical || access == SafetyAccess::Listen && slice.allows_pages
+        };
+        access == SafetyAccess::Full
+            || is_allowed(slice)
+                && slice.patches.iter().all(|link| find_slice(link.channel).is_some_and(is_allowed))
+    }
+}
+
+impl std::fmt::Display for Profile {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Standard => "headset",
+            Self::Page => "page",
+            Self::Guest => "guest",
+            Self::Line => "line",
+            Self::Announcement => "announcement",
+        })
+    }
+}
+
+impl User {
+    pub fn get_capabilities(&self) -> Capabilities {
+        self.profile.get_capabilities()
+    }
+
+    /// Returns whether this is a person of the port's own, and no guest, line or announcement.
+    pub fn is_employee(&self) -> bool {
+        self.kind == UserKind::Person && self.get_capabilities().is_staff
+    }
+
+    pub fn get_headset_profile(&self, headset: HeadsetId) -> Profile {
+        let own = self.headset_profiles.iter().find(|(id, _)| *id == headset);
+        own.map_or(self.profile, |(_, profile)| *profile)
+    }
+
+    /// `time_ms` is the cluster's time, in Unix milliseconds.
+    pub fn has_expired(&self, time_ms: i64) -> bool {
+        self.expires_at_ms.is_some_and(|expires_at_ms| time_ms >= expires_at_ms)
+    }
+}
+
+impl Snapshot {
+    /// `subject` is the user or pooled device that the headset's certificate names.
+    pub fn get_headset_profile(&self, subject: UserId, headset: HeadsetId) -> Profile {
+        self.users.get(&subject).map_or(Profile::Standard, |user| user.get_headset_profile(headset))
+    }
+
+    /// Returns the guests, lines and announcements, and visits no other user.
+    pub fn iter_external_users(&self) -> impl Iterator<Item = &Arc<User>> {
+        self.external_users.iter().filter_map(|id| self.users.get(id))
+    }
+
+    /// Returns whether a headset with `profile` may send on `route`, apart from the gate. Routes that
+    /// are newer than this snapshot may have become safety-critical.
+    #[inline]
+    pub fn may_send_on(&self, profile: Profile, route: &Route) -> bool {
+        let find_slice = |id| self.channels.get(&id).map(|channel| &*channel.slice);
+        profile.get_capabilities().safety_access == SafetyAccess::Full
+            || !route.channel.is_named()
+            || Revision { lineage: route.lineage, version: route.grant } <= self.revision
+                && find_slice(route.channel)
+                    .is_some_and(|slice| profile.may_speak_in(slice, find_slice))
+    }
+}
+
+impl View {
+    /// Returns whether [`View::profile`] lets the headset speak in `channel`, given a speak right.
+    pub fn may_speak_in(&self, channel: ChannelId) -> bool {
+        let find_slice = |id| self.get_channel(id).map(Arc::as_ref);
+        find_slice(channel).is_none_or(|slice| self.profile.may_speak_in(slice, find_slice))
+    }
+}
+
+/// Protobuf holds an enumeration as `i32`; JSON shows its name.
+pub(crate) mod profile_name {
+    use super::*;
+
+    pub fn serialize<S: serde::Serializer>(value: &i32, serializer: S) -> Result<S::Ok, S::Error> {
+        Profile::try_from(*value).map_err(serde::ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<i32, D::Error> {
+        Profile::deserialize(deserializer).map(Into::into)
+    }
+}

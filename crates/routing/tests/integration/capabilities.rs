@@ -1,0 +1,113 @@
+//! Profiles limit memberships and speech.
+
+use quayvox_routing::operation::*;
+use quayvox_routing::*;
+
+const GUEST: &str = "Bob (guest)";
+
+fn apply(snapshot: &Snapshot, operations: &[Operation]) -> Result<Snapshot, OperationError> {
+    let change = Change::decode(&Change { operations: operations.to_vec() }.encode()).unwrap();
+    match snapshot.apply_change(&change) {
+        Ok(applied) => Ok(applied.snapshot),
+        Err(ApplyChangeError::Operation { error, .. }) => Err(error),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+fn set_safety_critical(channel: &str) -> Operation {
+    UpdateChannel { channel: channel.into(), safety_critical: Some(true), ..Default::default() }
+        .into()
+}
+
+fn add_patch(channels: [&str; 2]) -> Operation {
+    AddPatch { channels: channels.map(Into::into).into() }.into()
+}
+
+/// The guest is in Gate. Anna speaks in Lift and Yard, and her headset 2 is a page.
+fn create_port(profile: Profile) -> Snapshot {
+    let mut operations = Vec::from(["Gate", "Lift", "Yard"].map(Operation::add_channel));
+    operations.extend([
+        set_safety_critical("Lift"),
+        AddExternalUser { name: GUEST.into(), profile: profile.into(), ..Default::default() }
+            .into(),
+        AddHeadset { user: GUEST.into(), headset: 1 }.into(),
+        Operation::join_channel(GUEST, "Gate", false),
+        Operation::add_user("Anna"),
+        Operation::join_channel("Anna", "Lift", false),
+        Operation::join_channel("Anna", "Yard", false),
+        AddHeadset { user: "Anna".into(), headset: 1 }.into(),
+        AddHeadset { user: "Anna".into(), headset: 2 }.into(),
+        SetHeadsetProfile { user: "Anna".into(), headset: 2, profile: Profile::Page.into() }.into(),
+    ]);
+    let snapshot = apply(&Snapshot::new(Lineage(1)), &operations).unwrap();
+    let decoded = Snapshot::decode(&snapshot.encode()).unwrap();
+    assert_eq!(decoded, snapshot);
+    decoded
+}
+
+#[test]
+fn no_operation_puts_a_guest_or_a_line_within_reach_of_a_safety_critical_channel() {
+    let move_to = |channel| Operation::move_user(GUEST, "Gate", channel);
+    for profile in [Profile::Guest, Profile::Line] {
+        let port = create_port(profile);
+        for operations in [
+            vec![move_to("Lift")],
+            vec![
+                Operation::leave_channel(GUEST, "Gate"),
+                Operation::join_channel(GUEST, "Lift", true),
+            ],
+            vec![set_safety_critical("Gate")],
+            vec![add_patch(["Gate", "Lift"])],
+            vec![add_patch(["Yard", "Lift"]), move_to("Yard")],
+            vec![add_patch(["Gate", "Yard"]), add_patch(["Yard", "Lift"])],
+            vec![add_patch(["Gate", "Yard"]), set_safety_critical("Yard")],
+        ] {
+            let error = apply(&port, &operations).unwrap_err();
+            assert!(matches!(error, OperationError::UnsupervisedMember { .. }), "{operations:?}");
+        }
+        apply(&port, &[move_to("Yard"), add_patch(["Gate", "Lift"])]).unwrap();
+    }
+}
+
+#[test]
+fn a_guest_has_one_channel_one_device_and_no_employee_attribute() {
+    let (port, user) = (create_port(Profile::Guest), || String::from(GUEST));
+    let update = || UpdateUser { user: user(), ..Default::default() };
+    for operation in [
+        Operation::join_channel(GUEST, "Yard", true),
+        AddHeadset { user: user(), headset: 2 }.into(),
+        UpdateUser { name: Some("Bob".into()), ..update() }.into(),
+        UpdateUser { number: Some("7".into()), ..update() }.into(),
+        UpdateUser { dispatcher: Some(true), ..update() }.into(),
+        ChangeBadge { user: user() }.into(),
+        SetHeadsetProfile { user: user(), headset: 1, profile: Profile::Standard.into() }.into(),
+    ] {
+        let error = apply(&port, std::slice::from_ref(&operation)).unwrap_err();
+        assert!(error.to_string().contains("the guest"), "{operation:?}: {error}");
+    }
+    let removed = apply(&port, &[RemoveUser { user: user() }.into()]).unwrap();
+    assert_eq!([&port, &removed].map(|side| side.iter_external_users().count()), [1, 0]);
+}
+
+#[test]
+fn a_page_speaks_within_reach_of_a_safety_critical_channel_only_if_allowed() {
+    let port = create_port(Profile::Guest);
+    let patched = apply(&port, &[add_patch(["Yard", "Lift"])]).unwrap();
+    let allow = AllowPages { channel: "Lift".into(), allowed: true };
+    let allowed = apply(&patched, &[allow.into()]).unwrap();
+    for (snapshot, expected) in [(port, [false, true]), (patched, [false; 2]), (allowed, [true; 2])]
+    {
+        let anna = snapshot.find_user("Anna").unwrap().id;
+        let view = snapshot.build_view(anna).unwrap();
+        for (headset, expected) in [(1, [true; 2]), (2, expected)] {
+            let profile = snapshot.get_headset_profile(anna, HeadsetId(headset));
+            let own_view = View { profile, ..view.clone() };
+            for (name, expected) in ["Lift", "Yard"].into_iter().zip(expected) {
+                let route = view.get_talk_route(snapshot.find_channel(name).unwrap().id).unwrap();
+                assert_eq!(snapshot.may_send_on(profile, &route), expected);
+                assert_eq!(own_view.is_route_valid(&route), expected);
+                assert_eq!(own_view.get_talk_route(route.channel).is_some(), expected);
+            }
+        }
+    }
+}

@@ -16,12 +16,14 @@ mod gain_control;
 mod idle_attenuator;
 mod limiter;
 mod mixer;
+mod phrase;
 mod playout;
 mod ramp;
 mod spectrum;
 mod syllable_detector;
 mod synthesizer;
 mod time;
+mod tone;
 mod voice_detector;
 
 pub use codec::{CodecError, CodecMode, Encoder, EncoderConfig, MAX_ENCODED_FRAME_SIZE, Payload};
@@ -34,9 +36,11 @@ pub use frame_queue::{Frame, InsertOutcome};
 pub use gain_control::GainControl;
 pub use idle_attenuator::IdleAttenuator;
 pub use mixer::{Bus, Mixer};
+pub use phrase::{Phrase, PhrasePlayer};
 pub use playout::{Block, DelayTarget, PlayedFrame, Playout, PlayoutCounters};
 pub use ramp::{apply_fade_in, apply_fade_out};
 pub use time::{AudioTime, convert_samples_to_duration};
+pub use tone::Tone;
 pub use voice_detector::VoiceDetector;
 
 use std::time::Duration;

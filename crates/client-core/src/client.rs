@@ -175,6 +175,7 @@ impl ClientCore {
             if !is_overridden
                 && let Some(notice) = self.controls.directory.convert_event(event, engine)
             {
+                self.controls.announcer.observe_notice(now, &notice, engine);
                 publish_notice(notice);
             }
         }
@@ -185,12 +186,19 @@ impl ClientCore {
             }
             return self.drain_notices(now, publish_notice);
         }
+        let Controls { announcer, directory, .. } = &mut self.controls;
+        announcer.flush_updates(now, engine, directory, &mut publish_notice);
         if !self.has_been_ready
             && (engine.is_ready() || self.ready_deadline.is_some_and(|deadline| deadline <= now))
         {
             self.has_been_ready = true;
             publish_notice(Notice::Ready);
         }
+    }
+
+    /// Takes the audio of `Notice::Announcement` number `id`.
+    pub fn supply_phrase(&mut self, id: u32, phrase: quayvox_audio::Phrase) {
+        self.controls.announcer.supply_audio(&mut self.stack.engine, id, phrase);
     }
 
     /// Announces a planned exit. Keep running until `Headset::is_power_off_complete`.

@@ -7,6 +7,8 @@ use quayvox_headset::{Headset, Position, TalkMode, Volume};
 use serde::Deserialize;
 use serde::de::value::{Error as ValueError, StringDeserializer};
 
+use crate::announcements::LanguageOption;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, Deserialize)]
 #[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
 #[serde(rename_all = "lowercase")]
@@ -80,6 +82,9 @@ pub enum Command {
     /// In seconds; `None` turns the timer off.
     SetLoneWorkerInterval(Option<u32>),
     StartRadioCheck,
+    /// Announces where the next burst goes.
+    SayChannel,
+    SetAnnouncements(LanguageOption),
     GetStatus,
     Quit,
 }
@@ -155,7 +160,7 @@ impl Command {
      emergency, acknowledge, acknowledge-emergency [USER], answer-emergency [USER], \
      fall, lone-worker SECONDS|off, call USER, call-dispatch, answer, hang-up, sign-in BADGE, sign-out, \
      battery 0-100, position LATITUDE LONGITUDE [ACCURACY_M] (in decimal degrees), \
-     radio-check, status or quit"
+     radio-check, say-channel, announcements en|da|off, status or quit"
 )]
 pub struct ParseCommandError(String);
 
@@ -227,6 +232,10 @@ impl FromStr for Command {
                 Self::SetLoneWorkerInterval(Some(seconds.get()))
             }
             ("radio-check", "") => Self::StartRadioCheck,
+            ("say-channel", "") => Self::SayChannel,
+            ("announcements", language) => {
+                Self::SetAnnouncements(language.parse().map_err(|_| create_error())?)
+            }
             ("status", "") => Self::GetStatus,
             ("quit", "") => Self::Quit,
             _ => return Err(create_error()),

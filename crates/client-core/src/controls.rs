@@ -11,6 +11,7 @@ use quayvox_routing::{
 };
 use quayvox_transport::Credentials;
 
+use crate::announcements::Announcer;
 use crate::command::Command;
 
 /// Alerts that arrive within this time, as after a start, rank by their age and not by their arrival.
@@ -22,6 +23,7 @@ use crate::notice::{
 
 /// The user's settings that the engine does not hold.
 pub struct Controls {
+    pub announcer: Announcer,
     pub(crate) directory: Directory,
     /// `ClientSettings::channel` until it is selected. No other channel is selected
     /// meanwhile, so that no speech goes there.
@@ -34,6 +36,7 @@ pub struct Controls {
 impl Controls {
     pub(crate) fn new(credentials: &Credentials, channel: Option<String>) -> Self {
         Self {
+            announcer: Announcer::default(),
             directory: Directory::new(credentials.topology.clone()),
             pending_channel: channel.clone(),
             initial_channel: channel,
@@ -113,6 +116,14 @@ impl Controls {
                 engine.set_lone_worker_interval(now, seconds)
             }
             Command::StartRadioCheck => engine.start_radio_check(now),
+            Command::SayChannel => {
+                ensure!(
+                    self.announcer.get_language().is_some(),
+                    "announcements are off; use `announcements en|da`"
+                );
+                self.announcer.say_channel()
+            }
+            Command::SetAnnouncements(option) => self.announcer.set_language(option.0),
             Command::GetStatus => {
                 return Ok(Notice::Status(Box::new(self.get_status(engine, now, devices))));
             }

@@ -2,6 +2,7 @@
 //! the text commands and JSON events, and the sample clock. A shell adds sockets, a clock and sound
 //! devices. `docs/embedding.md` shows how.
 
+pub mod announcements;
 pub mod capture;
 mod client;
 pub mod command;

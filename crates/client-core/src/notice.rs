@@ -74,6 +74,8 @@ pub enum Notice {
     Cue {
         cue: Cue,
     },
+    /// Words for the shell to synthesize, or to show.
+    Announcement(crate::announcements::Announcement),
     /// A planned departure from a safety-critical channel.
     MemberLeft {
         user: Name,

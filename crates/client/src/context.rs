@@ -36,6 +36,8 @@ pub enum Input {
     /// Replaces the socket of a link.
     LinkSocket(LinkIndex, LinkSockets),
     Radio(RadioState),
+    /// The audio of the announcement with this id.
+    Phrase(u32, quayvox_audio::Phrase),
     Stop(anyhow::Result<()>),
 }
 

@@ -13,6 +13,7 @@ mod logging;
 mod network;
 mod options;
 mod sound;
+mod synthesizer;
 
 use std::thread;
 

@@ -3,8 +3,11 @@
 use std::net::{AddrParseError, IpAddr, SocketAddr};
 use std::path::PathBuf;
 
+use quayvox_client_core::announcements::{Language, LanguageOption};
+
 use crate::button_binding::ButtonBinding;
 use crate::command::TalkOption;
+use crate::interface::{Interface, select_interface};
 use crate::network::links::LinkSource;
 use crate::sound::{DeviceOptions, Endpoint};
 
@@ -39,6 +42,10 @@ pub struct Options {
     /// Play no cue sounds; their events are still printed
     #[arg(long)]
     pub(crate) no_cues: bool,
+    /// Speak channels, names and faults, with espeak-ng [default: en, or off with a terminal screen
+    /// or `--no-cues`]
+    #[arg(long, value_name = "en|da|off")]
+    pub(crate) announcements: Option<LanguageOption>,
     /// Leave the microphone's level unchanged, also while it is idle and someone else speaks
     #[arg(long)]
     pub(crate) no_gain_control: bool,
@@ -109,6 +116,12 @@ impl Options {
             anyhow::bail!("--output would overwrite --input {}", path.display());
         }
         Ok(())
+    }
+
+    pub(crate) fn get_language(&self) -> Option<Language> {
+        let has_screen = matches!(select_interface(self), Interface::Terminal);
+        let default = (!has_screen && !self.no_cues).then_some(Language::English);
+        self.announcements.map_or(default, |option| option.0)
     }
 
     pub(crate) fn get_input(&self) -> Endpoint {

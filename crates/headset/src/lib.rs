@@ -2,6 +2,7 @@
 //! microphone samples, and takes out datagrams, messages, earpiece samples and events.
 //! `docs/embedding.md` shows how.
 
+mod announcements;
 mod config;
 mod connection;
 mod controls;

@@ -1,5 +1,6 @@
 //! The mixer, cues, gain control and voice detection.
 
+use std::collections::BTreeMap;
 use std::f32::consts::TAU;
 
 use quayvox_audio::*;
@@ -99,16 +100,22 @@ fn render_cues(cues: &[Cue]) -> Vec<f32> {
 }
 
 #[test]
-fn cues_are_distinct_and_free_of_clicks() {
-    let sounds = Cue::ALL.map(|cue| render_cues(&[cue]));
+fn tones_are_few_distinct_and_free_of_clicks() {
+    let tones = BTreeMap::from_iter(Cue::ALL.map(|cue| (cue.get_tone(), cue)));
+    assert!(tones.len() <= 9);
+    for alarm in [Cue::LinkLost, Cue::MemberDropped, Cue::Emergency, Cue::EmergencyWarning] {
+        assert!(Cue::ALL.iter().all(|cue| *cue == alarm || cue.get_tone() != alarm.get_tone()));
+    }
+    let (tones, sounds): (Vec<_>, Vec<_>) =
+        tones.into_iter().map(|(tone, cue)| (tone, render_cues(&[cue]))).unzip();
     let correlate =
         |left: &[f32], right: &[f32]| left.iter().zip(right).map(|(a, b)| a * b).sum::<f32>();
     for (index, sound) in sounds.iter().enumerate() {
-        assert!(measure_max_step(sound) < 0.07, "{:?}", Cue::ALL[index]);
+        assert!(measure_max_step(sound) < 0.07, "{:?}", tones[index]);
         for other in &sounds[..index] {
             let similarity = correlate(sound, other)
                 / (correlate(sound, sound) * correlate(other, other)).sqrt();
-            assert!(similarity.abs() < 0.5, "{:?}", Cue::ALL[index]);
+            assert!(similarity.abs() < 0.5, "{:?}", tones[index]);
         }
     }
 }

@@ -30,6 +30,8 @@ use crate::network::links::open_links;
 use crate::network::radio::spawn_radio_monitor;
 use crate::notice::Notice;
 use crate::options::Options;
+use crate::sound::Endpoint;
+use crate::synthesizer::Synthesizer;
 use devices::Devices;
 use requests::{Request, Responder};
 use socket::ClientSockets;
@@ -47,6 +49,7 @@ pub struct EngineLoop {
     sockets: ClientSockets,
     wake_planner: WakePlanner,
     devices: Devices,
+    synthesizer: Synthesizer,
     responder: Responder,
     requests: CommandQueue<Request>,
     end_time: Option<LocalTime>,
@@ -95,8 +98,13 @@ impl EngineLoop {
         if options.lone_worker.is_some() {
             core.stack.engine.set_device_lone_worker_interval(now, options.lone_worker);
         }
+        core.controls.announcer.set_language(options.get_language());
+        // A wearer must hear the channel at the start. A file or a pipe gets only its changes.
+        core.controls.announcer.omits_next_selection =
+            !matches!(options.output, Endpoint::Device(_));
         Ok(Self {
             core,
+            synthesizer: Synthesizer::spawn(context.clone())?,
             responder: Responder::new(context.clone()),
             context: context.clone(),
             inputs,
@@ -165,6 +173,7 @@ impl EngineLoop {
                 self.core.stack.engine.set_power_save(now, state.has_power_save);
                 self.core.stack.engine.set_access_point(state.access_point);
             }
+            Ok(Input::Phrase(id, phrase)) => self.core.supply_phrase(id, phrase),
             // The signal that stops a pipeline also ends the reader of `--output -`.
             Ok(Input::Stop(Err(error)))
                 if self.is_stopping.load(Ordering::Relaxed)
@@ -271,8 +280,10 @@ impl EngineLoop {
 
     fn publish_events(&mut self, now: LocalTime) {
         self.core.drain_notices(now, |notice| {
-            if let Notice::Ready = notice {
-                self.devices.source.mark_ready();
+            match &notice {
+                Notice::Ready => self.devices.source.mark_ready(),
+                Notice::Announcement(next) => self.synthesizer.submit_announcement(next.clone()),
+                _ => {}
             }
             self.context.publish_notice(notice);
         });

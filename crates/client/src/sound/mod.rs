@@ -20,6 +20,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 pub use alsa::{StreamArguments, run_stream_process};
+pub use converter::RateConverter;
 pub use device::{DeviceOptions, DeviceSummary};
 pub use stream::{CapturedBlock, Sink, Source};
 pub use wav::WavReader;

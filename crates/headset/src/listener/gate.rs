@@ -44,7 +44,7 @@ pub(super) struct Gate {
     channels: Vec<(ChannelId, Bus)>,
     /// The mixer bus of that route.
     pub bus: Bus,
-    is_evacuation: bool,
+    pub is_evacuation: bool,
 }
 
 impl Default for Gate {

@@ -113,8 +113,15 @@ impl Listener {
         if !self.is_decoding {
             return output.fill(0.0);
         }
+        let gain = self.volume.compute_gain(None, Bus::Protected);
+        if self.active.iter().any(pauses_announcements) {
+            self.phrase_player.yield_to_speech();
+        }
+        let has_tone = outputs.cue_player.as_ref().is_some_and(CuePlayer::is_playing);
+        self.mixer.add_source(Bus::Priority, gain, |samples| {
+            self.phrase_player.render(samples, has_tone)
+        });
         if let Some(player) = &mut outputs.cue_player {
-            let gain = self.volume.compute_gain(None, Bus::Protected);
             self.mixer.add_source(Bus::Protected, gain, |samples| player.render(samples));
         }
         self.mixer.finish_block(output);
@@ -130,6 +137,7 @@ impl Listener {
         let is_audible = || {
             self.output_level > SILENCE_LEVEL
                 || outputs.cue_player.as_ref().is_some_and(CuePlayer::is_playing)
+                || self.phrase_player.is_active()
                 || self.active.iter().any(|talker| talker.playout.get_playing_tag().is_some())
         };
         if self.is_decoding && is_audible() {
@@ -139,4 +147,13 @@ impl Listener {
             self.active.iter().filter_map(|talker| talker.playout.get_next_due_time(talker.delay));
         due_times.min().map(|time| LocalTime::from_micros(time.as_micros()))
     }
+}
+
+/// Only the background of an open microphone does not, or it would silence them for a whole lift.
+/// Any sound counts in the first 5 s of a safety-critical burst, which may be a press.
+fn pauses_announcements(talker: &Talker) -> bool {
+    let bus = talker.gate.bus;
+    let Some(stamp) = talker.playout.get_playing_tag() else { return false };
+    bus == Bus::Protected && stamp.burst_index < u8::MAX
+        || (bus != Bus::Normal || talker.gate.is_evacuation) && !stamp.level.is_quiet_noise()
 }

@@ -58,6 +58,7 @@ pub(crate) struct Listener {
     /// The latest frame that `limiter` has refused, or that a slow earpiece leaves no time for.
     pub left_out_frame: Option<FrameId>,
     mixer: Mixer,
+    pub phrase_player: quayvox_audio::PhrasePlayer,
     pub volume: Volume,
     is_decoding: bool,
     reports_frames: bool,
@@ -99,6 +100,7 @@ impl Listener {
             limiter: TalkerLimiter::default(),
             left_out_frame: None,
             mixer: Mixer::default(),
+            phrase_player: Default::default(),
             volume,
             is_decoding: config.is_decoding,
             reports_frames: config.reports_frames,

@@ -95,6 +95,10 @@ impl Transmitter {
         self.sender.get_channel().or(self.selection.get_channel())
     }
 
+    pub fn get_next_channel(&self) -> Option<ChannelId> {
+        self.selection.get_channel()
+    }
+
     /// Like `get_channel`, but ignores an emergency's open microphone, which a press interrupts.
     pub fn get_supervised_channel(&self) -> Option<ChannelId> {
         match self.sender.get_trigger() {

@@ -1,5 +1,6 @@
 //! Runs headset engines against real relays and a real control node, in virtual time.
 
+mod announcements;
 mod calls;
 mod congestion;
 mod dispatch_calls;

@@ -40,6 +40,11 @@ impl SpeechLevel {
         self.get_order() >= Self(Self::MIN_SPEECH).get_order()
     }
 
+    /// Returns whether the frame has no speech, and is below -30 dBFS.
+    pub fn is_quiet_noise(self) -> bool {
+        (Self::SILENT.0..Self::MIN_SPEECH - 1).contains(&self.0)
+    }
+
     /// An unknown level ranks loudest.
     fn get_order(self) -> u8 {
         self.0.wrapping_sub(1)

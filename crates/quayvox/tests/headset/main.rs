@@ -5,6 +5,7 @@
 mod support;
 
 mod alarms;
+mod announcements;
 mod conversations;
 mod delay;
 mod device_faults;

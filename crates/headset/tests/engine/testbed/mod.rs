@@ -50,6 +50,8 @@ pub struct Testbed {
     pub relay_disks: Vec<DiskState>,
     pub is_partitioned: bool,
     pub is_control_up: bool,
+    /// For the clients that start later.
+    pub plays_cues: bool,
     pub wan_delay: Duration,
     /// This relay gets no messages from other servers, so it stays on its version.
     pub lagging_relay: Option<usize>,
@@ -120,6 +122,7 @@ impl Testbed {
             relay_disks: vec![DiskState::default(); 2 * relays_per_site],
             is_partitioned: false,
             is_control_up: true,
+            plays_cues: false,
             wan_delay: Duration::from_millis(15),
             relays_per_site,
             lagging_relay: None,
@@ -162,7 +165,7 @@ impl Testbed {
         HeadsetConfig {
             device_delay: DEVICE_DELAY,
             reports_frames: true,
-            plays_cues: false,
+            plays_cues: self.plays_cues,
             has_gain_control: false,
             ..defaults
         }

@@ -1,6 +1,6 @@
 BUILD_PACKAGES := build-essential cmake pkg-config libasound2-dev
 TEST_PACKAGES := iptables libnss3-tools nftables procps prometheus \
-	chromium espeak-ng faketime iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
+	chromium espeak-ng faketime flite iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
 	openssl python3-dev python3-venv shellcheck tmux dbus-daemon pipewire-pulse wireplumber
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python

@@ -93,6 +93,8 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Requests from headsets, calls and the device lock](headset-requests.md)
 - [False signals in a headset's first seconds](headset-start.md)
 - [Pooled devices](pooled-devices.md)
+- [Enrolling a rack](rack-enrolment.md)
+- [Eight tones, and words](spoken-announcements.md)
 - [Receipts](receipts.md)
 - [One portable client core, and its C interface](portable-core.md)
 - [Who is expected on a lift](lift-duty.md)

@@ -22,8 +22,9 @@ install -D -m 644 "$packaging/sysctl.conf" $root/usr/lib/sysctl.d/60-quayvox.con
 for name in datapath realtime; do
     install -D -m 644 "$packaging/relay-$name.conf" "$root/usr/lib/systemd/system/quayvox-relay@.service.d/$name.conf"
 done
+install -D -m 644 -t $root/usr/lib/systemd/system "$packaging/quayvox-headset.service"
 install -D -m 644 "$packaging/debian/copyright" $documentation/copyright
-install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,headset-*.conf,port.toml,relay-xdp-receive.conf}
+install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,headset-*.conf,headset.env,port.toml,relay-xdp-receive.conf}
 cp -r "$packaging"/../{docs/*,scenarios} $documentation
 
 write_file() {

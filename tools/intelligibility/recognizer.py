@@ -72,7 +72,7 @@ def convert_model(directory: Path) -> None:
 
 def normalize_text(text: str) -> str:
     """Return lower-case words with no punctuation, and digits as words."""
-    words = re.findall(r"[a-z']+|\d", text.lower())
+    words = re.findall(r"[a-zæøå']+|\d", text.lower())
     return " ".join(DIGITS[int(word)] if word.isdigit() else word for word in words)
 
 
@@ -81,11 +81,13 @@ class Recognizer:
         convert_model(directory)
         self.model = WhisperModel(str(directory), compute_type="int8", cpu_threads=4)
 
-    def count_errors(self, expected_text: str, samples: Samples) -> tuple[int, int]:
+    def count_errors(
+        self, expected_text: str, samples: Samples, language: str = "en"
+    ) -> tuple[int, int]:
         """Return the word errors, which are at most the word count, and the word count."""
         audio = signal.resample_poly(samples, 1, 3).astype(np.float32)
         segments, _ = self.model.transcribe(
-            audio, "en", beam_size=1, temperature=0, without_timestamps=True, max_new_tokens=160
+            audio, language, beam_size=1, temperature=0, without_timestamps=True, max_new_tokens=160
         )
         expected = normalize_text(expected_text)
         result = jiwer.process_words(expected, normalize_text(" ".join(x.text for x in segments)))

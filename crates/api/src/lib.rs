@@ -8,7 +8,7 @@ pub mod types;
 
 pub use client::{
     Client, ClientConfig, ConfigError, Request, RequestError, check_credentials_blocking,
-    enrol_headset, enrol_node, fetch_topology_blocking, generate_key,
+    enrol_headset, enrol_labelled_headset, enrol_node, fetch_topology_blocking, generate_key,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError, ClusterNode};
 pub use enrolment_token::{EnrolmentToken, ParseEnrolmentTokenError, compute_ca_fingerprint};

@@ -10,6 +10,8 @@ pub mod command_queue;
 mod controls;
 mod device_clock;
 mod device_monitor;
+#[cfg(feature = "enrolment")]
+pub mod enrolment;
 mod hosted;
 pub mod notice;
 mod state_file;

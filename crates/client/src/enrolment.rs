@@ -1,34 +1,50 @@
-//! Creates a headset's credentials file from a one-time token.
+//! Enrolment by a command, or by a service at its first start.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context as _, ensure};
-use quayvox_api::EnrolmentToken;
-use quayvox_client_core::check_writable;
+use anyhow::ensure;
+use quayvox_client_core::enrolment::{self, EnrolmentToken, RequestError};
 use quayvox_node::Credentials;
-use quayvox_node::pki::{SigningRequest, TlsCredentials};
-use quayvox_routing::Role;
+
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// After a rejection, which only an operator can resolve.
+const REJECTION_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Redeems `token` for a certificate of a new private key, and writes both to `path`.
-pub fn enrol_headset(token: &str, path: &Path, overwrites: bool) -> anyhow::Result<Credentials> {
+pub fn enrol_headset(
+    token: &str,
+    label: Option<&str>,
+    path: &Path,
+    overwrites: bool,
+) -> anyhow::Result<Credentials> {
     let token: EnrolmentToken = token.parse()?;
     ensure!(overwrites || !path.exists(), "{} exists; add --force to replace it", path.display());
-    // The token works once, so an unwritable directory must fail first.
-    check_writable(path)?;
+    enrolment::enrol_headset(&token, label, path)
+}
 
-    let SigningRequest { private_key, request } = SigningRequest::generate()?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let mut issued = runtime.block_on(quayvox_api::enrol_headset(&token, &request))?;
-    let headset = issued.headsets.pop().context("the control node returned no certificate")?;
-    let relay_site = issued.topology.iter_nodes(Role::Relay).next().map(|relay| relay.site);
-    let site = headset.site.or(relay_site).context("the cluster has no relay; add one")?;
-    let tls = TlsCredentials {
-        ca_certificate: issued.ca_certificate,
-        certificate: headset.certificate,
-        private_key,
-    };
-    let credentials = Credentials::new(&headset.user_name, site, Arc::new(issued.topology), tls);
-    credentials.save(path)?;
-    Ok(credentials)
+/// Enrols unless `path` exists. It retries each failed request, and passes its error to `report_failure`.
+pub fn enrol_at_first_start(
+    token: &str,
+    label: Option<&str>,
+    path: &Path,
+    report_failure: impl Fn(&anyhow::Error),
+) -> anyhow::Result<()> {
+    if path.try_exists()? {
+        return Ok(());
+    }
+    let (token, mut interval) = (token.parse()?, MIN_RETRY_INTERVAL);
+    while let Err(error) = enrolment::enrol_headset(&token, label, path) {
+        let delay = match error.downcast_ref() {
+            None => return Err(error),
+            Some(RequestError::Invalid(_)) => REJECTION_RETRY_INTERVAL,
+            Some(_) => interval,
+        };
+        report_failure(&error);
+        // The devices of a rack start together.
+        std::thread::sleep(delay.mul_f64(rand::random_range(0.5..1.0)));
+        interval = (interval * 2).min(MAX_RETRY_INTERVAL);
+    }
+    Ok(())
 }

@@ -19,7 +19,7 @@ use std::thread;
 
 pub use button_binding::{ButtonBinding, ParseBindingError};
 pub use command::{Command, ParseCommandError};
-pub use enrolment::enrol_headset;
+pub use enrolment::{enrol_at_first_start, enrol_headset};
 pub use options::Options;
 pub use sound::{DeviceSummary, StreamArguments, WavReader, list_devices, run_stream_process};
 

@@ -42,7 +42,7 @@ pub struct Options {
     /// Play no cue sounds; their events are still printed
     #[arg(long)]
     pub(crate) no_cues: bool,
-    /// Speak channels, names and faults, with espeak-ng [default: en, or off with a terminal screen
+    /// Speak channels, names and faults, with flite or espeak-ng [default: en, or off with a terminal screen
     /// or `--no-cues`]
     #[arg(long, value_name = "en|da|off")]
     pub(crate) announcements: Option<LanguageOption>,

@@ -1,5 +1,5 @@
-//! Turns announcements into audio with espeak-ng. It is under the GPL, so it runs as a separate
-//! program. A missing or hung one costs only the words.
+//! Turns announcements into audio with flite or espeak-ng. The latter is under the GPL, so each runs as
+//! a separate program. A missing or hung one costs only the words. See `journal/spoken-announcements.md`.
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
@@ -21,8 +21,7 @@ use crate::context::{Context, Input};
 use crate::notice::Notice;
 use crate::sound::RateConverter;
 
-const PROGRAM: &str = "espeak-ng";
-const WORDS_PER_MINUTE: &str = "160";
+const WORDS_PER_MINUTE: &str = "150";
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Over `Phrase::MAX_SAMPLE_COUNT` at espeak-ng's 22.05 kHz.
 const MAX_OUTPUT_SIZE: usize = 1 << 20;
@@ -65,25 +64,36 @@ impl Synthesizer {
 }
 
 fn synthesize_phrase(language: Language, text: &str) -> Result<Phrase> {
-    let voice = match language {
-        Language::English => "en-us",
-        Language::Danish => "da",
+    let run_espeak = |voice| {
+        let arguments = ["-v", voice, "-s", WORDS_PER_MINUTE, "-b", "1", "--stdin", "--stdout"];
+        run_program("espeak-ng", &arguments, text).context("espeak-ng")
     };
-    // The text goes to standard input as UTF-8, so it is never an option.
-    let mut child = Command::new(PROGRAM)
-        .args(["-v", voice, "-s", WORDS_PER_MINUTE, "-b", "1", "--stdin", "--stdout"])
+    match language {
+        // flite is clearer, but skips other letters. It takes the argument of `-t` literally.
+        Language::English if text.is_ascii() => {
+            run_program("flite", &["-voice", "slt", "-t", text, "-o", "/dev/stdout"], "")
+                .or_else(|_| run_espeak("en-gb"))
+        }
+        Language::English => run_espeak("en-gb"),
+        Language::Danish => run_espeak("da"),
+    }
+}
+
+/// Returns the WAV audio on the standard output of `program`.
+fn run_program(program: &str, arguments: &[&str], input: &str) -> Result<Phrase> {
+    let mut child = Command::new(program)
+        .args(arguments)
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::null())
         .process_group(0)
         .spawn()
-        .with_context(|| format!("cannot start {PROGRAM}"))?;
-    let output = exchange_text(&mut child, text);
+        .context("cannot start it")?;
+    let output = exchange_text(&mut child, input);
     let _ = killpg(Pid::from_raw(child.id() as i32), Signal::SIGKILL);
     child.wait()?;
     let output = output?;
-    let mut reader = hound::WavReader::new(&output[..])
-        .with_context(|| format!("{PROGRAM} wrote no WAV audio"))?;
+    let mut reader = hound::WavReader::new(&output[..]).context("it wrote no WAV audio")?;
     let mut converter = RateConverter::new(reader.spec().sample_rate, SAMPLE_RATE)?;
     // The header of a streamed file overstates its length.
     let samples = reader.samples::<i16>().map_while(Result::ok);
@@ -95,13 +105,13 @@ fn synthesize_phrase(language: Language, text: &str) -> Result<Phrase> {
 fn exchange_text(child: &mut Child, text: &str) -> Result<Vec<u8>> {
     let deadline = Instant::now() + TIMEOUT;
     let (mut stdin, mut stdout) = child.stdin.take().zip(child.stdout.take()).context("no pipe")?;
-    writeln!(stdin, "{text}").with_context(|| format!("cannot write to {PROGRAM}"))?;
+    writeln!(stdin, "{text}").context("cannot write its input")?;
     drop(stdin);
     let (mut output, mut buffer) = (Vec::new(), [0; 1 << 16]);
     while output.len() < MAX_OUTPUT_SIZE {
         let timeout = PollTimeout::try_from(deadline.saturating_duration_since(Instant::now()))?;
         let ready_count = poll(&mut [PollFd::new(stdout.as_fd(), PollFlags::POLLIN)], timeout)?;
-        ensure!(ready_count > 0, "{PROGRAM} did not finish within {TIMEOUT:?}");
+        ensure!(ready_count > 0, "it did not finish within {TIMEOUT:?}");
         match stdout.read(&mut buffer)? {
             0 => break,
             length => output.extend(&buffer[..length]),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use jiff::Timestamp;
 use quayvox_api::types::{ApiError, ErrorCode};
-use quayvox_control::{MAX_REQUEST_SIZE, Outcome, Refusal, RejectionKind, Request};
+use quayvox_control::{MAX_REQUEST_SIZE, Outcome, Refusal, Rejection, RejectionKind, Request};
 use quayvox_node::Waker;
 use quayvox_node::renewal::CheckRequest;
 use quayvox_protocol::access::AlertId;
@@ -172,13 +172,7 @@ fn convert_outcome(outcome: Outcome) -> HttpResult<Revision> {
     Err(match outcome {
         Outcome::Acknowledged(revision) => return Ok(revision),
         Outcome::Rejected(rejection) => {
-            let code = match rejection.kind() {
-                RejectionKind::Invalid => ErrorCode::Invalid,
-                RejectionKind::Conflict => ErrorCode::Conflict,
-                RejectionKind::Forbidden => ErrorCode::Forbidden,
-                RejectionKind::NotFound => ErrorCode::NotFound,
-            };
-            HttpError(ApiError { code, message: rejection.message, committed: true })
+            HttpError(ApiError { committed: true, ..HttpError::from(rejection).0 })
         }
         Outcome::Refused(refusal @ (Refusal::InvalidSize | Refusal::UpgradeIncomplete)) => {
             HttpError::invalid(refusal)
@@ -189,4 +183,16 @@ fn convert_outcome(outcome: Outcome) -> HttpResult<Revision> {
             "the request was sent to the leader, but no majority confirmed it in time",
         ),
     })
+}
+
+impl From<Rejection> for HttpError {
+    fn from(rejection: Rejection) -> Self {
+        let code = match rejection.kind() {
+            RejectionKind::Invalid => ErrorCode::Invalid,
+            RejectionKind::Conflict => ErrorCode::Conflict,
+            RejectionKind::Forbidden => ErrorCode::Forbidden,
+            RejectionKind::NotFound => ErrorCode::NotFound,
+        };
+        Self::new(code, rejection.message)
+    }
 }

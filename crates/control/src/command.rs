@@ -294,6 +294,9 @@ pub struct Redemption {
     pub hash: Bytes,
     #[prost(uint32, tag = 2)]
     pub headset: u32,
+    /// Of the pooled device, for a rack's token.
+    #[prost(string, optional, tag = 300)]
+    pub label: Option<String>,
 }
 
 /// Finishes a scheduled change. Only the first run of `id` applies, whichever node submits it.

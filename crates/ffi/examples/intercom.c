@@ -1,7 +1,8 @@
-/* A complete headset. Usage: intercom CREDENTIALS_FILE OUTPUT_FILE
+/* A complete headset. Usage: intercom CREDENTIALS_FILE OUTPUT_FILE [ENROLMENT_TOKEN [LABEL]]
  *
  * It reads commands such as "press" from stdin, and prints events. A 1 kHz tone replaces the
- * microphone, and OUTPUT_FILE (raw 32-bit float) the earpiece. It uses one IPv4 socket. */
+ * microphone, and OUTPUT_FILE (raw 32-bit float) the earpiece. A 500 Hz tone replaces a speech
+ * synthesizer, and a fixed position a satellite receiver. It uses one IPv4 socket. */
 #define _GNU_SOURCE
 #include <math.h>
 #include <netinet/in.h>
@@ -13,7 +14,7 @@
 
 #include "quayvox.h"
 
-enum { BLOCK_US = 5000, BLOCK_SAMPLE_COUNT = 240, TONE_HZ = 1000, DSCP_EF = 46 };
+enum { BLOCK_US = 5000, BLOCK_SAMPLE_COUNT = 240, TONE_HZ = 1000, ANNOUNCEMENT_HZ = 500, DSCP_EF = 46 };
 
 static uint64_t read_clock_us(void) {
     struct timespec time;
@@ -75,19 +76,28 @@ static bool read_command(quayvox_headset *headset) {
     return true;
 }
 
+static void supply_announcement(quayvox_headset *headset, uint32_t id) {
+    static float samples[QUAYVOX_SAMPLE_RATE];
+    for (int index = 0; index < QUAYVOX_SAMPLE_RATE; index++)
+        samples[index] = (float)sin(2 * M_PI * ANNOUNCEMENT_HZ * index / QUAYVOX_SAMPLE_RATE);
+    check_result(quayvox_supply_announcement(headset, id, samples, QUAYVOX_SAMPLE_RATE));
+}
+
 /* Returns false after the "stopped" event. */
 static bool print_events(quayvox_headset *headset) {
     const char *json;
     while (check_result(quayvox_poll_event(headset, &json)) == 1) {
         puts(json);
+        unsigned id; /* A real program uses a JSON parser. */
+        if (sscanf(json, "{\"event\":\"announcement\",\"id\":%u", &id) == 1) supply_announcement(headset, id);
         if (strcmp(json, "{\"event\":\"stopped\"}") == 0) return false;
     }
     return true;
 }
 
 int main(int argument_count, char **arguments) {
-    if (argument_count != 3) {
-        fputs("usage: intercom CREDENTIALS_FILE OUTPUT_FILE\n", stderr);
+    if (argument_count < 3 || argument_count > 5) {
+        fputs("usage: intercom CREDENTIALS_FILE OUTPUT_FILE [ENROLMENT_TOKEN [LABEL]]\n", stderr);
         return 2;
     }
     FILE *earpiece = fopen(arguments[2], "wbx");
@@ -98,9 +108,17 @@ int main(int argument_count, char **arguments) {
     }
     setlinebuf(stdout);
 
+    if (argument_count > 3) {
+        int result; /* With no LABEL, arguments[4] is NULL. */
+        while ((result = check_result(quayvox_enrol_headset(arguments[3], arguments[4], arguments[1]))) == QUAYVOX_UNAVAILABLE)
+            sleep(2);
+        if (result < 0) return 1;
+    }
+
     quayvox_options options = {.abi_version = QUAYVOX_ABI_VERSION, .credentials_path = arguments[1]};
     quayvox_headset *headset;
     if (check_result(quayvox_open_headset(&options, read_clock_us(), &headset)) < 0) return 1;
+    check_result(quayvox_set_position(headset, read_clock_us(), 56.1496, 10.2134, 5));
 
     struct pollfd inputs[] = {{.fd = udp_socket, .events = POLLIN}, {.fd = STDIN_FILENO, .events = POLLIN}};
     uint64_t block_time_us = read_clock_us();

@@ -1,7 +1,7 @@
 /* The C interface of a Quayvox headset. Link with -lquayvox_ffi; see docs/embedding.md.
  *
  * The program owns the UDP sockets, the clock and the sound devices. Calls on one headset must not
- * overlap; different headsets are independent. Only quayvox_open_headset and quayvox_close_headset
+ * overlap; different headsets are independent. Only the calls that enrol, open and close a headset
  * block, but any call may allocate. The library starts threads that write its files, so do not
  * unload it. It keeps no pointer after a call returns.
  *
@@ -21,6 +21,7 @@ extern "C" {
 #define QUAYVOX_ABI_VERSION 1
 #define QUAYVOX_SAMPLE_RATE 48000
 #define QUAYVOX_MAX_SAMPLE_COUNT 48000
+#define QUAYVOX_MAX_ANNOUNCEMENT_SAMPLE_COUNT 720000
 #define QUAYVOX_MAX_DATAGRAM_SIZE 1200
 
 /* Each function that returns int returns 0 or more on success, and otherwise one of these. */
@@ -28,6 +29,8 @@ extern "C" {
 /* A defect in the library, which also writes it to stderr. The call's input is discarded, and the
  * headset stays usable. If it repeats, close the headset and open it again. */
 #define QUAYVOX_PANIC (-2)
+/* Only from quayvox_enrol_headset: no control node, or no majority of them, has answered. */
+#define QUAYVOX_UNAVAILABLE (-3)
 
 typedef struct quayvox_headset quayvox_headset;
 
@@ -60,6 +63,11 @@ typedef struct {
 
 /* Returns the message of this thread's last failed call. It is valid until the next failure. */
 const char *quayvox_get_error(void);
+
+/* Creates the file at credentials_path from an enrolment token, over HTTPS. Returns 1, or 0 if the
+ * file exists, so it may precede each quayvox_open_headset. label is this pooled device's, for a
+ * rack's token, and may otherwise be NULL. After QUAYVOX_UNAVAILABLE or a crash, repeat the call. */
+int quayvox_enrol_headset(const char *token, const char *label, const char *credentials_path);
 
 int quayvox_open_headset(const quayvox_options *options, uint64_t now_us, quayvox_headset **headset);
 
@@ -108,6 +116,16 @@ int quayvox_handle_address_change(quayvox_headset *headset, uint64_t now_us);
  * unknown bssid or signal_dbm. */
 int quayvox_set_radio_state(quayvox_headset *headset, uint64_t now_us, bool has_power_save, uint64_t bssid,
                             int32_t signal_dbm);
+
+/* Optional: call it at each fix, in WGS 84 degrees. Pass 0 for an unknown accuracy_m. The latest fix
+ * is sent only with an emergency, and during an evacuation. */
+int quayvox_set_position(quayvox_headset *headset, uint64_t now_us, double latitude, double longitude,
+                         double accuracy_m);
+
+/* After the command "announcements en" or "announcements da", each "announcement" event has an id and
+ * a text. Synthesize the text on another thread, and pass its mono samples at QUAYVOX_SAMPLE_RATE.
+ * The library sets their level, plays them between alarms, and discards them if they are outdated. */
+int quayvox_supply_announcement(quayvox_headset *headset, uint32_t id, const float *samples, size_t sample_count);
 
 #ifdef __cplusplus
 }

@@ -28,10 +28,14 @@ pub fn guard_call(call: impl FnOnce() -> Result<c_int>) -> c_int {
             (PANIC, format!("internal error: {}", message.unwrap_or("panic")))
         }
     };
+    set_last_error(&message);
+    code
+}
+
+pub fn set_last_error(message: &str) {
     let message = CString::new(message.replace('\0', "")).unwrap_or_default();
     // It fails in a destructor that runs while the thread exits.
     let _ = LAST_ERROR.try_with(|error| error.replace(message));
-    code
 }
 
 pub fn get_last_error() -> *const c_char {

@@ -7,6 +7,8 @@
 #![allow(clippy::missing_safety_doc, reason = "all functions share the contract above")]
 
 mod boundary;
+#[cfg(feature = "enrolment")]
+mod enrolment;
 #[cfg(test)]
 mod tests;
 mod types;
@@ -15,10 +17,10 @@ use std::ffi::{c_char, c_int};
 use std::slice;
 
 use anyhow::{Context as _, Result, ensure};
-use quayvox_audio::EchoCanceller;
+use quayvox_audio::{EchoCanceller, Phrase};
 use quayvox_client_core::command::TalkOption;
 use quayvox_client_core::{ClientSettings, HostedClient as Handle, OutgoingDatagram};
-use quayvox_headset::{AccessPoint, DeviceFaults};
+use quayvox_headset::{AccessPoint, DeviceFaults, Position};
 use quayvox_protocol::confinement::enable_confinement;
 
 use boundary::{PANIC, check_not_null, get_last_error, guard_call, read_string};
@@ -37,10 +39,10 @@ fn call_headset(
     })
 }
 
-fn check_samples(samples: *const f32, sample_count: usize) -> Result<()> {
+fn check_samples(samples: *const f32, sample_count: usize, max_count: usize) -> Result<()> {
     ensure!(
-        sample_count <= MAX_SAMPLE_COUNT,
-        "sample_count must be at most {MAX_SAMPLE_COUNT}, got {sample_count}"
+        sample_count <= max_count,
+        "sample_count must be at most {max_count}, got {sample_count}"
     );
     check_not_null("samples", samples)
 }
@@ -161,7 +163,7 @@ pub unsafe extern "C" fn quayvox_capture_audio(
     sample_count: usize,
 ) -> c_int {
     call_headset(headset, now_us, |headset| {
-        check_samples(samples, sample_count)?;
+        check_samples(samples, sample_count, MAX_SAMPLE_COUNT)?;
         // SAFETY: the crate's contract.
         headset.capture_audio(unsafe { slice::from_raw_parts(samples, sample_count) });
         Ok(0)
@@ -176,7 +178,7 @@ pub unsafe extern "C" fn quayvox_render_audio(
     sample_count: usize,
 ) -> c_int {
     guard_call(|| {
-        check_samples(samples, sample_count)?;
+        check_samples(samples, sample_count, MAX_SAMPLE_COUNT)?;
         // SAFETY: the crate's contract. The caller's buffer may be uninitialized.
         let samples = unsafe {
             samples.write_bytes(0, sample_count);
@@ -269,6 +271,38 @@ pub extern "C" fn quayvox_set_radio_state(
 pub extern "C" fn quayvox_enable_echo_cancellation(headset: Option<&mut Handle>) -> c_int {
     call_headset(headset, 0, |headset| {
         headset.core.stack.engine.set_echo_filter(Box::<EchoCanceller>::default());
+        Ok(0)
+    })
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn quayvox_set_position(
+    headset: Option<&mut Handle>,
+    now_us: u64,
+    latitude: f64,
+    longitude: f64,
+    accuracy_m: f64,
+) -> c_int {
+    call_headset(headset, now_us, |headset| {
+        let position =
+            Position::from_degrees(latitude, longitude, (accuracy_m != 0.0).then_some(accuracy_m))?;
+        headset.core.stack.engine.set_position(headset.now, position);
+        Ok(0)
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn quayvox_supply_announcement(
+    headset: Option<&mut Handle>,
+    id: u32,
+    samples: *const f32,
+    sample_count: usize,
+) -> c_int {
+    call_headset(headset, 0, |headset| {
+        check_samples(samples, sample_count, Phrase::MAX_SAMPLE_COUNT)?;
+        // SAFETY: the crate's contract.
+        let samples = unsafe { slice::from_raw_parts(samples, sample_count) };
+        headset.core.supply_phrase(id, Phrase::new(samples));
         Ok(0)
     })
 }

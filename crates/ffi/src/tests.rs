@@ -116,17 +116,29 @@ fn the_header_declares_each_function_and_constant() {
 }
 
 #[test]
-fn depends_on_no_server_or_linux_crate() {
-    let output = std::process::Command::new(env!("CARGO"))
-        .args(["tree", "--frozen", "--package=quayvox-ffi", "--edges=normal", "--prefix=none"])
-        .output()
-        .unwrap();
-    let tree = String::from_utf8(output.stdout).unwrap();
-    let packages: BTreeSet<_> = tree.lines().flat_map(|line| line.split(' ').next()).collect();
-    assert!(packages.contains("quinn-proto"), "{}", String::from_utf8_lossy(&output.stderr));
-    for package in ["alsa", "axum", "nix", "quayvox-api", "quayvox-node", "redb", "tokio", "utoipa"]
+fn depends_on_no_server_or_linux_crate_and_only_its_enrolment_on_an_https_client() {
+    let (server_packages, client_packages) =
+        (["alsa", "axum", "nix", "quayvox-node", "redb"], ["quayvox-api", "tokio", "utoipa"]);
+    for (option, excluded) in
+        [("--all-features", &[][..]), ("--no-default-features", &client_packages)]
     {
-        assert!(!packages.contains(package), "quayvox-ffi depends on {package}");
+        let output = std::process::Command::new(env!("CARGO"))
+            .args([
+                "tree",
+                "--frozen",
+                "--package=quayvox-ffi",
+                "--edges=normal",
+                "--prefix=none",
+                option,
+            ])
+            .output()
+            .unwrap();
+        let tree = String::from_utf8(output.stdout).unwrap();
+        let packages: BTreeSet<_> = tree.lines().flat_map(|line| line.split(' ').next()).collect();
+        assert!(packages.contains("quinn-proto"), "{}", String::from_utf8_lossy(&output.stderr));
+        for package in server_packages.iter().chain(excluded) {
+            assert!(!packages.contains(package), "with {option}, quayvox-ffi depends on {package}");
+        }
     }
 }
 

@@ -85,6 +85,18 @@ int main(int argument_count, char **arguments) {
     assert(strstr(status, "\"input_level\":1.0") && strstr(status, "\"device_delay_ms\":7.0"));
     assert(strstr(status, "\"is_microphone_lost\":false,\"is_earpiece_lost\":true,\"is_talk_control_lost\":false"));
 
+    EXPECT_ERROR(quayvox_set_position(headset, now_us, 91, 10, 0), "latitude");
+    EXPECT_ERROR(quayvox_set_position(headset, now_us, 56, NAN, 0), "longitude");
+    assert(quayvox_set_position(headset, now_us, 56, 10, 0) == 0);
+    EXPECT_ERROR(quayvox_execute_command(headset, now_us, "say-channel"), "announcements are off");
+    EXPECT_ERROR(quayvox_supply_announcement(headset, 1, NULL, 1), "samples");
+    EXPECT_ERROR(quayvox_supply_announcement(headset, 1, samples, QUAYVOX_MAX_ANNOUNCEMENT_SAMPLE_COUNT + 1), "sample_count");
+    assert(quayvox_supply_announcement(headset, 1, samples, 0) == 0);
+    EXPECT_ERROR(quayvox_enrol_headset("QV1-", NULL, NULL), "credentials_path");
+    EXPECT_ERROR(quayvox_enrol_headset(NULL, NULL, "missing.json"), "token must not be NULL");
+    EXPECT_ERROR(quayvox_enrol_headset("QV1-", NULL, "missing.json"), "enrolment token must have the form");
+    assert(quayvox_enrol_headset(NULL, NULL, arguments[1]) == 0);
+
     assert(quayvox_enable_echo_cancellation(headset) == 0);
     for (int index = 0; index < 4; index++) assert(quayvox_capture_audio(headset, now_us, samples, 240) == 0);
     assert(quayvox_execute_command(headset, now_us, "volume 150") == 0);

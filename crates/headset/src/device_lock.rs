@@ -278,7 +278,8 @@ impl DeviceLock {
             // Each earlier request now conflicts.
             self.record.unresolved_count = is_signing_in.into();
             self.record.pending_check_count = 0;
-        } else if is_sign_in && matches!(result, RequestResult::Rejected(_)) {
+        } else if is_sign_in && !matches!(result, RequestResult::Unconfirmed(_)) {
+            // It never applies, so the next holder in a view is an operator's choice.
             self.record.unresolved_count = self.record.unresolved_count.saturating_sub(1);
         }
     }

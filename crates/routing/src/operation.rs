@@ -216,6 +216,11 @@ define_operations! { public {
     SignOut = 51 {
         #[prost(string, tag = 1)] pub device: String,
     }
+    /// Also signs out the device's previous holder, and the user's previous device.
+    SignIn = 54 {
+        #[prost(string, tag = 1)] pub device: String,
+        #[prost(string, tag = 2)] pub user: String,
+    }
     /// The members of `channels`, and of the patches that those are in, hear each other.
     AddPatch = 52 {
         #[prost(string, repeated, tag = 1)] pub channels: Vec<String>,
@@ -252,11 +257,6 @@ define_operations! { public {
         #[serde(with = "crate::capabilities::profile_name")]
         #[cfg_attr(feature = "openapi", schema(value_type = crate::Profile))]
         #[prost(enumeration = "crate::Profile", tag = 3)] pub profile: i32,
-    }
-    /// Also signs out the device's previous holder, and the user's previous device.
-    SignIn = 54 {
-        #[prost(string, tag = 1)] pub device: String,
-        #[prost(string, tag = 2)] pub user: String,
     }
     /// Invalidates the user's previous badge, even if every control disk rolls back.
     ChangeBadge = 59 {

@@ -140,7 +140,7 @@ class Workload:
         generators = [self.generate_sign_in, self.generate_call, self.generate_rename] * 2
         generators += [self.generate_sign_out, self.generate_call, self.generate_patch]
         generators += [self.generate_move, self.generate_mute, self.generate_emergency]
-        generators += [self.generate_backup, self.generate_restore]
+        generators += [self.generate_assignment, self.generate_backup, self.generate_restore]
         generators += [self.generate_shift_change, self.generate_leaver]
         self.random.shuffle(generators)
         for generate in [self.generate_sign_in, *generators]:
@@ -153,13 +153,22 @@ class Workload:
         if self.model.holders.pop(device, None) in self.model.call_parties:
             self.end_call()
 
-    def generate_sign_in(self):
+    def change_holder(self):
+        """Returns the device and its new holder."""
         device, holders = self.random.choice(DEVICES), self.model.holders
         user = self.random.choice([user for user in POOLED_USERS if user != holders.get(device)])
         self.remove_holder(self.model.find_headset(user))
         self.remove_holder(device)
         holders[device] = user
+        return device, user
+
+    def generate_sign_in(self):
+        device, user = self.change_holder()
         yield Operation(device, ["sign-in", user])
+
+    def generate_assignment(self):
+        device, user = self.change_holder()
+        yield Operation(None, ["device", "assign", device, self.model.routes.names[user]])
 
     def generate_sign_out(self):
         if devices := [device for device in DEVICES if device in self.model.holders]:

@@ -17,7 +17,16 @@ pub async fn enrol_headset(
     token: &EnrolmentToken,
     certificate_request: &str,
 ) -> Result<IssuedCredentials, RequestError> {
-    redeem_token("/v1/enrol/headset", token, certificate_request).await
+    enrol_labelled_headset(token, certificate_request, None).await
+}
+
+/// Like `enrol_headset`. A rack's token needs `label`, and other tokens ignore it.
+pub async fn enrol_labelled_headset(
+    token: &EnrolmentToken,
+    certificate_request: &str,
+    label: Option<&str>,
+) -> Result<IssuedCredentials, RequestError> {
+    redeem_token("/v1/enrol/headset", token, certificate_request, label).await
 }
 
 /// Redeems a node's token. `certificate_request` is PEM.
@@ -25,13 +34,14 @@ pub async fn enrol_node(
     token: &EnrolmentToken,
     certificate_request: &str,
 ) -> Result<EnrolledNode, RequestError> {
-    redeem_token("/v1/enrol/node", token, certificate_request).await
+    redeem_token("/v1/enrol/node", token, certificate_request, None).await
 }
 
 async fn redeem_token<T: DeserializeOwned>(
     path: &str,
     token: &EnrolmentToken,
     certificate_request: &str,
+    label: Option<&str>,
 ) -> Result<T, RequestError> {
     let downloads =
         token.addresses.iter().map(|&address| Box::pin(fetch_ca_certificate(address, token)));
@@ -39,7 +49,11 @@ async fn redeem_token<T: DeserializeOwned>(
     let client = Client::new(ClientConfig::new(token.addresses.clone(), ca_certificate, None))
         .map_err(|error| RequestError::Refused(error.to_string()))?;
     let certificate_request = certificate_request.into();
-    let body = EnrolmentRequest { token: token.to_string(), certificate_request };
+    let body = EnrolmentRequest {
+        token: token.to_string(),
+        certificate_request,
+        label: label.map(Into::into),
+    };
     client.fetch_json(Request::post_json(path, &body)).await
 }
 

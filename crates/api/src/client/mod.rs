@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use connection::ConfigError;
 use connection::Connection;
-pub use enrolment::{enrol_headset, enrol_node};
+pub use enrolment::{enrol_headset, enrol_labelled_headset, enrol_node};
 pub use renewal::{check_credentials_blocking, fetch_topology_blocking};
 pub use request::Request;
 

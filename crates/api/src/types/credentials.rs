@@ -69,10 +69,30 @@ pub struct EnrolmentTokenRequest {
 
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct IssuedEnrolmentToken {
-    /// Valid once. It also holds the control nodes' addresses and the CA's fingerprint.
+    /// Valid once, or for a rack's count. It also holds the control nodes' addresses and the CA's fingerprint.
     pub token: String,
     #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
+}
+
+/// Asks for one token that enrols many pooled devices, each under the label that it gives.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RackTokenRequest {
+    #[serde(default = "crate::generate_key")]
+    pub key: String,
+    /// The site of each device.
+    pub site: Option<String>,
+    /// How many devices it enrols, from 1 to 100,000.
+    pub count: u32,
+    /// Default one day, at most 30 days.
+    pub lifetime_s: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PendingRack {
+    pub site: Option<String>,
+    pub remaining_count: u32,
 }
 
 /// An enrolment token that can still be redeemed.
@@ -81,6 +101,7 @@ pub struct PendingEnrolment {
     pub id: String,
     pub user: Option<String>,
     pub node: Option<String>,
+    pub rack: Option<PendingRack>,
     #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
     #[serde(flatten)]
@@ -103,6 +124,9 @@ pub struct EnrolmentRequest {
     pub token: String,
     /// A PKCS #10 signing request, in PEM. Only its public key is used.
     pub certificate_request: String,
+    /// The pooled device's label, which a rack's token needs. Other tokens ignore it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize, ToSchema)]

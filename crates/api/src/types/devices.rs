@@ -3,7 +3,43 @@
 use jiff::Timestamp;
 use quayvox_routing::{UserId, Version};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeviceListQuery {
+    /// Text in the label, the site, or the holder's name or number, in any letter case.
+    pub search: Option<String>,
+    pub site: Option<String>,
+    /// Reads this node's state, which may be old, without asking a majority.
+    pub stale: bool,
+    /// Only the devices that need attention.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub attention: bool,
+    /// Lists personal headsets instead: one entry for each user who has any, with the latest report.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub personal: bool,
+}
+
+/// Why a device needs attention.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DeviceProblem {
+    /// Its holder hears nothing.
+    OfflineWithHolder,
+    Locked,
+    MicrophoneLost,
+    EarpieceLost,
+    /// Below 20%, while it is online or has a holder.
+    LowBattery,
+    PoorLink,
+    NotEnrolled,
+    /// An enrolled pooled device that has been offline for 7 days.
+    Missing,
+    /// Older than the control node's.
+    OutdatedSoftware,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DeviceDetails {
@@ -24,6 +60,9 @@ pub struct DeviceDetails {
     pub last_site: Option<String>,
     pub battery_percent: Option<u32>,
     pub software_version: Option<String>,
+    /// Why it needs attention, the most urgent first.
+    #[serde(default)]
+    pub attention: Vec<DeviceProblem>,
     /// The version that was read.
     pub version: Version,
 }

@@ -71,6 +71,10 @@ const createPrincipalCells = ({ name, role, sites, can_play_recordings: isGrante
 const createCreatorCell = ({ creator, creator_removed }) =>
   createRow(creator ?? "Not recorded", creator_removed && createBadge("removed", "warning"));
 
+/** @type {(token: {user?: string, node?: string, rack: {site?: string, remaining_count: number}}) => string} */
+const describeEnrolment = ({ user, node, rack }) =>
+  user ?? node ?? `${rack.remaining_count} more devices at ${rack.site ?? "no site"}`;
+
 /** @type {ListDefinition[]} */
 const LISTS = [
   {
@@ -139,12 +143,12 @@ const LISTS = [
     path: "/v1/enrolment-tokens",
     headings: ["For", "Created by", "Expires", ""],
     createCells: (token) => [
-      token.user ?? token.node,
+      describeEnrolment(token),
       createCreatorCell(token),
       createTime(token.expires_at),
       createRemovalButton(
         "Revoke",
-        `enrolment of ${token.user ?? token.node}`,
+        `enrolment of ${describeEnrolment(token)}`,
         "/v1/enrolment-tokens/revoke",
         { id: token.id },
       ),

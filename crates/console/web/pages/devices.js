@@ -1,6 +1,6 @@
-// Pooled devices, and who holds each.
+// Pooled devices and personal headsets: who holds each, and which need attention.
 
-import { canChange, canChangeSite, getJson } from "../api.js";
+import { canChange, canChangeSite, getJson, postJson } from "../api.js";
 import { createSiteField, showEnrolmentToken } from "../board/editors.js";
 import { submitAddition, submitChange, trackChange } from "../changes.js";
 import {
@@ -12,12 +12,14 @@ import {
   createRow,
   createTime,
   formatCount,
+  formatTime,
   setText,
 } from "../dom.js";
-import { showConfirmation, showDialog } from "../forms.js";
+import { showConfirmation, showDialog, showSecret } from "../forms.js";
 import { LiveTable } from "../live_list.js";
 import { releaseLayout } from "../pointer.js";
 import { Poller } from "../poller.js";
+import { canChangeEntity, compareNames, store } from "../store.js";
 
 /**
  * @typedef {object} Device
@@ -32,11 +34,48 @@ import { Poller } from "../poller.js";
  * @property {string | null} last_site
  * @property {number | null} battery_percent
  * @property {string | null} software_version
+ * @property {string[]} attention
+ * @property {boolean} isPersonal Set by this page. `label` is then a user's name.
  * @property {number} version
  */
 
 const PAGE_SIZE = 100;
-const LOW_BATTERY_PERCENT = 20;
+/** @type {Record<string, [string, string]>} The text and the style of each cause for attention. */
+const PROBLEMS = {
+  offline_with_holder: ["Offline with a holder", "danger"],
+  locked: ["Locked", "danger"],
+  microphone_lost: ["No microphone", "danger"],
+  earpiece_lost: ["No earpiece", "danger"],
+  low_battery: ["Low battery", "warning"],
+  poor_link: ["Poor link", "warning"],
+  not_enrolled: ["Not enrolled", "warning"],
+  missing: ["Missing for 7 days", "warning"],
+  outdated_software: ["Old software", "warning"],
+};
+
+/**
+ * @param {string} label
+ * @param {string | null} holder
+ * @param {number} version That of the row, so that a newer sign-in is a conflict.
+ */
+function showAssignmentDialog(label, holder, version) {
+  const users = [...store.users.values()].filter(canChangeEntity).toSorted(compareNames);
+  const field = createField("Name or employee number", "user");
+  field.lastElementChild?.setAttribute("list", "assignable-users");
+  const fields = [
+    createElement("p", {}, `The device gets this person's channels, with no badge.`),
+    holder && createElement("p", "banner warning", `This signs out ${holder}.`),
+    field,
+    createElement("datalist", { id: "assignable-users" }, ...users.map(({ name }) => new Option(name))),
+  ];
+  return showDialog(`Assign ${label}`, fields, "Assign", ({ user }) =>
+    submitChange(
+      { summary: `Assign ${label} to ${user}`, isPermanent: true },
+      [{ op: "sign_in", device: label, user }],
+      version,
+    ),
+  );
+}
 
 /**
  * @param {Device} device
@@ -51,6 +90,7 @@ function createActions({ label, holder, enrolled }, getVersion) {
     });
   const permanence = "It stops working at once. This is permanent, and cannot be undone.";
   return createRow(
+    enrolled && createButton("Assign", () => showAssignmentDialog(label, holder, getVersion())),
     holder &&
       createConfirmedButton(
         "Sign out",
@@ -76,7 +116,6 @@ function createActions({ label, holder, enrolled }, getVersion) {
 /** @param {Device} device */
 function createLastSeenCell({ enrolled, online, last_seen, last_site }) {
   return createRow(
-    !enrolled && createBadge("Not enrolled", "warning"),
     online ? createBadge("Online", "success") : last_seen ? createTime(last_seen) : enrolled && "Never",
     last_site && `at ${last_site}`,
   );
@@ -88,6 +127,28 @@ function showNewDeviceDialog() {
   );
 }
 
+function showRackDialog() {
+  const fields = [
+    createElement(
+      "p",
+      {},
+      "One token enrols each device under its own label, and replaces no enrolled device.",
+    ),
+    createField("Number of devices", "count", { required: true, type: "number", min: "1" }),
+    createField("Valid for (hours)", "hours", { required: true, type: "number", min: "1", value: "24" }),
+    createSiteField(),
+  ];
+  showDialog("Enrol a rack", fields, "Create token", async ({ count, hours, site }) => {
+    const body = { count: Number(count), lifetime_s: Number(hours) * 3600, site };
+    const { token, expires_at } = await postJson("/v1/enrolment-tokens/rack", body);
+    showSecret(
+      "Rack token",
+      `Put this line in /etc/quayvox/headset.env on each device, and start it before ${formatTime(expires_at)}.`,
+      `QUAYVOX_ENROLMENT_TOKEN=${token}`,
+    );
+  });
+}
+
 /** @param {AbortSignal} signal */
 export function createDevicePage(signal) {
   let [version, pageIndex] = [0, 0];
@@ -97,24 +158,24 @@ export function createDevicePage(signal) {
     placeholder: "Label, site, holder or number",
     ariaLabel: "Search",
   });
+  const [attention, personal] = [0, 1].map(() =>
+    createElement("input", { type: "checkbox", onchange: () => showPage(0) }),
+  );
   const summary = createElement("span", "secondary");
   const table = new LiveTable(
-    ["Label", "Site", "Holder", "Last seen", "Battery", "Software", ""],
+    ["Label", "Site", "Holder", "Last seen", "Battery", "Software", "Attention", ""],
     (/** @type {Device} */ device) => device.id,
     (device) => [
       device.label,
       device.site,
-      device.holder
-        ? createRow(device.holder, device.locked && createBadge("Locked", "warning"))
-        : createElement("span", "secondary", "No holder"),
+      device.holder ?? createElement("span", "secondary", device.isPersonal ? "Personal" : "No holder"),
       createLastSeenCell(device),
-      device.battery_percent !== null &&
-        createBadge(
-          `${device.battery_percent}%`,
-          device.battery_percent < LOW_BATTERY_PERCENT ? "warning" : "",
-        ),
+      device.battery_percent !== null && `${device.battery_percent}%`,
       device.software_version,
-      canChangeSite(device.site ?? "") && createActions(device, () => version),
+      createRow(
+        ...device.attention.map((problem) => createBadge(...(PROBLEMS[problem] ?? [problem, "warning"]))),
+      ),
+      !device.isPersonal && canChangeSite(device.site ?? "") && createActions(device, () => version),
     ],
     "No device matches.",
   );
@@ -143,7 +204,8 @@ export function createDevicePage(signal) {
     pager.hidden = pageCount === 1;
     [previousButton.disabled, nextButton.disabled] = [pageIndex === 0, pageIndex === pageCount - 1];
     setText(pageLabel, `Page ${pageIndex + 1} of ${pageCount}`);
-    setText(summary, `${formatCount(devices.length, "device")}, ${heldCount} held`);
+    const problemCount = devices.filter((device) => device.attention.length).length;
+    setText(summary, `${formatCount(devices.length, "device")}, ${heldCount} held, ${problemCount} to check`);
     // These two fields change with each poll, which would rebuild the row's buttons.
     table.renderItems(
       devices
@@ -151,12 +213,21 @@ export function createDevicePage(signal) {
         .map((device) => ({ ...device, version: 0, last_seen: device.online ? null : device.last_seen })),
     );
   }
-  const fetchData = () => getJson("/v1/devices", { search: search.value, stale: true });
+  async function fetchData() {
+    const query = { search: search.value, attention: attention.checked, personal: personal.checked };
+    /** @type {Device[]} */
+    const devices = await getJson("/v1/devices", { ...query, stale: true });
+    return devices.map((device) => ({ ...device, isPersonal: query.personal }));
+  }
   const poller = new Poller({ fetchData, renderData, signal });
   search.oninput = () => showPage(0);
   poller.refreshData();
   const addButton = canChange() && createButton("Add device", showNewDeviceDialog, "primary");
-  return [
-    createPanel("Pooled devices", createRow(search, addButton, summary, pager), poller.notice, table.element),
+  const rackButton = canChange() && createButton("Enrol a rack", showRackDialog);
+  const filters = [
+    createElement("label", {}, attention, "Needs attention"),
+    createElement("label", {}, personal, "Personal headsets"),
   ];
+  const toolbar = createRow(search, ...filters, addButton, rackButton, summary, pager);
+  return [createPanel("Devices", toolbar, poller.notice, table.element)];
 }

@@ -1,6 +1,7 @@
 //! Issue of certificates, and enrolment.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use data_encoding::HEXLOWER;
 use quayvox_api::types::*;
@@ -185,7 +186,20 @@ async fn create_enrolment_token(
         }
         _ => return Err(HttpError::invalid("exactly one of user and node must be set")),
     };
-    let lifetime_s = request.lifetime_s.unwrap_or(DEFAULT_TOKEN_LIFETIME_S);
+    let record = control::EnrolmentToken { user, node, ..Default::default() };
+    issue_token(&caller, &state, &request.key, request.lifetime_s, record).await
+}
+
+/// Completes `record`, which has only its subject.
+pub(super) async fn issue_token(
+    caller: &Caller,
+    state: &NodeState,
+    key: &str,
+    lifetime_s: Option<u64>,
+    record: control::EnrolmentToken,
+) -> JsonResult<IssuedEnrolmentToken> {
+    let (topology, user, node) = (&state.snapshot.topology, record.user, record.node);
+    let lifetime_s = lifetime_s.unwrap_or(DEFAULT_TOKEN_LIFETIME_S);
     let expires_at_ms = compute_expiry(&caller.server, lifetime_s, MAX_TOKEN_LIFETIME_S)?;
     let build_command = |secret: RequestSecret| {
         let token = EnrolmentToken {
@@ -199,26 +213,29 @@ async fn create_enrolment_token(
                 .collect(),
         };
         let hash = hash_secret(&token);
-        let record =
-            control::EnrolmentToken { hash, user, node, expires_at_ms, ..Default::default() };
+        let record = control::EnrolmentToken { hash, expires_at_ms, ..record.clone() };
         Ok((Command::AddEnrolmentToken(record), token))
     };
-    let (_, token) = caller.submit_derived_command(&request.key, build_command).await?;
+    let (_, token) = caller.submit_derived_command(key, build_command).await?;
     let stored = caller.get_state().enrolments.tokens.get(&hash_secret(&token)).cloned();
-    let stored = stored.ok_or_else(|| HttpError::reused_key(&request.key))?;
+    let stored = stored.ok_or_else(|| HttpError::reused_key(key))?;
     Ok(Json(IssuedEnrolmentToken {
         token: token.to_string(),
         expires_at: to_timestamp(stored.expires_at_ms),
     }))
 }
 
-/// Redeem a user's enrolment token
+/// Redeem a user's or a rack's enrolment token
 #[utoipa::path(post, path = "/v1/enrol/headset", security(()), request_body = EnrolmentRequest,
     responses((status = OK, body = IssuedCredentials)))]
 async fn enrol_headset(
     server: Anonymous,
     Json(request): Json<EnrolmentRequest>,
 ) -> JsonResult<IssuedCredentials> {
+    let (state, hash) = read_token_state(&server, &request).await?;
+    if state.enrolments.tokens.get(&hash).is_some_and(|token| token.rack.is_some()) {
+        return super::rack_tokens::enrol_device(&server, &state, hash, &request).await;
+    }
     let random_id = u32::from_be_bytes(derive_from_request(&server, "headset id", &request));
     let find_subject = |snapshot: &Snapshot, token: &control::EnrolmentToken| {
         let user = snapshot.users.get(&UserId(token.user?))?.clone();
@@ -226,7 +243,7 @@ async fn enrol_headset(
         Some((Identity::Headset { user: user.id, headset }, (user, headset)))
     };
     let ((user, headset), certificate, policy) =
-        redeem_token(&server, &request, "user", find_subject).await?;
+        redeem_token(&server, (state, hash), &request, "user", find_subject).await?;
     let snapshot = &server.control.get_state().snapshot;
     let headsets = vec![describe_headset(&user, headset, certificate, String::new())];
     Ok(build_response(&policy, snapshot, snapshot.revision.version, headsets))
@@ -243,7 +260,9 @@ async fn enrol_node(
         let node = snapshot.topology.nodes.get(&NodeId(token.node?))?.clone();
         Some((Identity::from(&node), node))
     };
-    let (node, certificate, policy) = redeem_token(&server, &request, "node", find_subject).await?;
+    let token_state = read_token_state(&server, &request).await?;
+    let (node, certificate, policy) =
+        redeem_token(&server, token_state, &request, "node", find_subject).await?;
     let ca_private_key = (node.role == Role::Control)
         .then(|| server.authorities.export_private_keys(&policy.trusted));
     Ok(Json(EnrolledNode {
@@ -255,15 +274,23 @@ async fn enrol_node(
     }))
 }
 
+/// Returns the current state, and the hash of the token of `request`.
+async fn read_token_state(
+    server: &Server,
+    request: &EnrolmentRequest,
+) -> HttpResult<(Arc<NodeState>, bytes::Bytes)> {
+    let hash = hash_secret(&request.token.parse().map_err(HttpError::invalid)?);
+    Ok((server.control.read_state_anonymously().await?, hash))
+}
+
 /// Returns the subject that `find_subject` picks, its certificate, and the CAs that it must trust.
 async fn redeem_token<T>(
     server: &Server,
+    (state, hash): (Arc<NodeState>, bytes::Bytes),
     request: &EnrolmentRequest,
     subject_kind: &str,
     find_subject: impl FnOnce(&Snapshot, &control::EnrolmentToken) -> Option<(Identity, T)>,
 ) -> HttpResult<(T, String, TrustPolicy)> {
-    let hash = hash_secret(&request.token.parse().map_err(HttpError::invalid)?);
-    let state = server.control.read_state_anonymously().await?;
     let token = state.enrolments.tokens.get(&hash);
     let (identity, subject) =
         token.and_then(|token| find_subject(&state.snapshot, token)).ok_or_else(|| {
@@ -278,9 +305,7 @@ async fn redeem_token<T>(
     // Signed first, so that a malformed request does not use up the token.
     let certificate = sign_request(server, issuer, &request.certificate_request, identity)?;
     let headset = if let Identity::Headset { headset, .. } = identity { headset.0 } else { 0 };
-    let key = HEXLOWER.encode(&derive_from_request::<16>(server, "enrolment key", request));
-    let redemption = Request::new(key, Command::RedeemEnrolmentToken(Redemption { hash, headset }));
-    server.control.submit_request(Request { actor: "enrolment".into(), ..redemption }).await?;
+    submit_redemption(server, request, Redemption { hash, headset, ..Default::default() }).await?;
     require_member(&server.control.get_state().snapshot, identity)?;
     let mut record = build_record(&certificate, issuer, &policy.trusted)?;
     let is_first = identity.get_node().is_some_and(|node| state.unenrolled_nodes.contains(&node));
@@ -289,7 +314,18 @@ async fn redeem_token<T>(
     Ok((subject, certificate, policy))
 }
 
-fn derive_from_request<const N: usize>(
+pub(super) async fn submit_redemption(
+    server: &Server,
+    request: &EnrolmentRequest,
+    redemption: Redemption,
+) -> HttpResult<()> {
+    let key = HEXLOWER.encode(&derive_from_request::<16>(server, "enrolment key", request));
+    let redemption = Request::new(key, Command::RedeemEnrolmentToken(redemption));
+    server.control.submit_request(Request { actor: "enrolment".into(), ..redemption }).await?;
+    Ok(())
+}
+
+pub(super) fn derive_from_request<const N: usize>(
     server: &Server,
     purpose: &str,
     request: &EnrolmentRequest,
@@ -321,7 +357,7 @@ pub fn require_member(snapshot: &Snapshot, identity: Identity) -> HttpResult<()>
     is_member.then_some(()).ok_or_else(|| HttpError::new(ErrorCode::Forbidden, message))
 }
 
-fn describe_headset(
+pub(super) fn describe_headset(
     user: &User,
     headset: HeadsetId,
     certificate: String,
@@ -331,7 +367,7 @@ fn describe_headset(
     IssuedHeadset { user: user.id, user_name, headset, site: user.site, certificate, private_key }
 }
 
-fn build_response(
+pub(super) fn build_response(
     policy: &TrustPolicy,
     snapshot: &Snapshot,
     version: Version,

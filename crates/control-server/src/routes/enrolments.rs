@@ -3,7 +3,7 @@
 use data_encoding::HEXLOWER;
 use quayvox_api::types::*;
 use quayvox_control::{Command, EnrolmentToken};
-use quayvox_routing::{NodeId, UserId};
+use quayvox_routing::{NodeId, SiteId, UserId};
 use tokio::task::block_in_place;
 
 use super::access::describe_origin;
@@ -64,6 +64,10 @@ fn describe_pending_tokens(caller: &Caller, state: &NodeState) -> Json<Vec<Pendi
         id: HEXLOWER.encode(&token.hash[..ID_LENGTH]),
         user: token.user.map(|id| snapshot.users[&UserId(id)].name.to_string()),
         node: token.node.map(|id| state.get_node_name(NodeId(id))),
+        rack: token.rack.map(|rack| PendingRack {
+            site: rack.site.map(|id| state.get_site_name(SiteId(id))),
+            remaining_count: rack.remaining_count,
+        }),
         expires_at: to_timestamp(token.expires_at_ms),
         origin: describe_origin(state, token.origin.as_ref()),
     };

@@ -14,6 +14,7 @@ mod live;
 mod openid;
 mod person_timeline;
 mod places;
+mod rack_tokens;
 mod recordings;
 mod recovery;
 mod renewal;
@@ -77,6 +78,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(devices::build_router())
         .merge(directory::build_router())
         .merge(enrolments::build_router())
+        .merge(rack_tokens::build_router())
         .merge(explain::build_router())
         .merge(history::build_router())
         .merge(live::build_router())

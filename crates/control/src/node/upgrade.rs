@@ -52,6 +52,7 @@ pub(super) fn needs_newest_rules(request: &Request) -> bool {
         Some(Command::RunScheduled(run)) => run.change.as_ref().is_some_and(is_new_change),
         Some(Command::Schedule(schedule)) => schedule.has_roster_options,
         Some(Command::Provision(_)) => true,
+        Some(Command::AddEnrolmentToken(token)) => token.rack.is_some(),
         Some(Command::Headset(command)) => command.is_dispatch_call(),
         Some(Command::Restore(restore)) => {
             State::decode(&restore.backup).is_ok_and(|state| state.rules_version >= RULES_VERSION)
@@ -74,5 +75,7 @@ fn is_new_operation(operation: &Operation) -> bool {
                 | Operation::SetHeadsetProfile(_)
                 | Operation::AllowPages(_)
         )
+        // The previous release would not check the device against the actor's sites.
+        || matches!(operation, Operation::SignIn(_))
         || matches!(operation, Operation::RemovePatch(removal) if !removal.companions.is_empty())
 }

@@ -356,6 +356,10 @@ impl State {
         if let Some(node) = token.node {
             self.unenrolled_nodes.remove(&NodeId(node));
         }
+        if let Some(rack) = token.rack {
+            let change = rack.build_enrolment(redemption, enrolments, snapshot)?;
+            return self.execute_change(request, &ChangeCommand::new(&change));
+        }
         let Some(id) = token.user else {
             self.publish_revocation(request);
             return Ok(());

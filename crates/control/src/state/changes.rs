@@ -249,8 +249,8 @@ pub(super) fn check_sites(
     // An operation that repeats a value has no effect to check, but blocks the undo of that value.
     for operation in change.operations.iter().filter(|_| request.has_rule(Rule::ExactSiteLimits)) {
         use Operation::*;
-        if let Mute(_) | Unmute(_) | Join(_) | UpdateUser(_) | UpdateChannel(_) | AddPatch(_) =
-            operation
+        if let Mute(_) | Unmute(_) | Join(_) | UpdateUser(_) | UpdateChannel(_) | AddPatch(_)
+        | SignIn(_) = operation
         {
             limit.check_operation(before, operation)?;
         }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use imbl::OrdMap;
 use quayvox_routing::operation::{RevokeHeadset, SignOut};
-use quayvox_routing::{Applied, HeadsetId, NodeId, Operation, Snapshot, User, UserId, UserKind};
+use quayvox_routing::{
+    Applied, HeadsetId, NodeId, Operation, SiteId, Snapshot, User, UserId, UserKind,
+};
 
 use super::changes::{SiteLimit, reject_browser_enrolment};
 use super::revocations::retain_records;
@@ -42,7 +44,10 @@ impl Enrolments {
             retain_records(&mut self.tokens, |token| request.time_ms < token.expires_at_ms);
         }
         check_limit("enrolment tokens", self.tokens.len(), MAX_TOKEN_COUNT)?;
-        let record = EnrolmentToken { origin: request.build_origin(), ..token.clone() };
+        let mut record = EnrolmentToken { origin: request.build_origin(), ..token.clone() };
+        if let Some(rack) = &mut record.rack {
+            rack.created_at_version = snapshot.revision.version.0;
+        }
         self.tokens.entry(token.hash.clone()).or_insert(Arc::new(record));
         Ok(format!("create an enrolment token for {subject}"))
     }
@@ -112,12 +117,16 @@ impl Enrolments {
     ) -> Result<Arc<EnrolmentToken>, Rejection> {
         let has_node = |id| snapshot.topology.nodes.contains_key(&NodeId(id));
         let has_user = |id| snapshot.users.contains_key(&UserId(id));
+        let has_site = |id| snapshot.topology.sites.contains_key(&SiteId(id));
         let cause = match self.tokens.get(hash) {
             None => "is unknown, or was revoked",
             Some(token) if token.is_redeemed => "has already been used",
             Some(token) if time_ms >= token.expires_at_ms => "has expired",
             Some(token) if !token.node.is_none_or(has_node) => "is for a node that was removed",
             Some(token) if !token.user.is_none_or(has_user) => "is for a user who was removed",
+            Some(token) if !token.get_rack_site().is_none_or(has_site) => {
+                "is for a site that was removed"
+            }
             Some(token) if !token.is_authorized(principals, snapshot) => {
                 "was created by someone who may no longer issue it"
             }
@@ -128,7 +137,11 @@ impl Enrolments {
     }
 
     pub(super) fn mark_redeemed(&mut self, hash: &Bytes) {
-        Arc::make_mut(&mut self.tokens[hash]).is_redeemed = true;
+        let token = Arc::make_mut(&mut self.tokens[hash]);
+        token.is_redeemed = token.rack.as_mut().is_none_or(|rack| {
+            rack.remaining_count = rack.remaining_count.saturating_sub(1);
+            rack.remaining_count == 0
+        });
     }
 
     /// A pooled device is one unit, because each of its headsets acts as its holder. If `applied`
@@ -197,10 +210,15 @@ pub fn build_revocations(user: &User, headsets: &[HeadsetId]) -> Vec<Operation> 
 }
 
 impl EnrolmentToken {
+    fn get_rack_site(&self) -> Option<u32> {
+        self.rack?.site
+    }
+
     /// Returns whether the token's creator could still create it.
     pub fn is_authorized(&self, principals: &Principals, snapshot: &Snapshot) -> bool {
         let role = if self.node.is_some() { AccessRole::Admin } else { AccessRole::Dispatcher };
         let site = self.user.and_then(|id| Some(snapshot.users.get(&UserId(id))?.site?.0));
+        let site = site.or(self.get_rack_site());
         let origin = self.origin.as_ref();
         origin.is_none_or(|origin| principals.has_rights(&origin.actor, role, site.as_slice()))
     }
@@ -214,6 +232,13 @@ fn check_subject(
 ) -> Result<String, Rejection> {
     let user = token.user.and_then(|id| snapshot.users.get(&UserId(id)));
     let node = token.node.and_then(|id| snapshot.topology.nodes.get(&NodeId(id)));
+    if let Some(rack) = token.rack.filter(|_| token.user.is_none() && token.node.is_none()) {
+        let site = rack.site.map(SiteId);
+        let name =
+            site.and_then(|id| snapshot.topology.sites.get(&id)).map_or("", |site| &site.name);
+        SiteLimit::from(request).check_site("site", name, site)?;
+        return Ok(format!("{} pooled devices of site {name:?}", rack.remaining_count));
+    }
     let (kind, name, site) = match (user, node) {
         (Some(user), None) if user.kind == UserKind::Browser => {
             return Err(reject_browser_enrolment(user));

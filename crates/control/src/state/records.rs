@@ -111,7 +111,7 @@ pub struct Token {
     pub origin: Option<Origin>,
 }
 
-/// Exactly one of `user` and `node` is set.
+/// Exactly one of `user`, `node` and `rack` is set.
 #[derive(Clone, PartialEq, Message)]
 pub struct EnrolmentToken {
     #[prost(bytes = "bytes", tag = 1)]
@@ -125,6 +125,8 @@ pub struct EnrolmentToken {
     /// A redeemed token stays until it expires, so that a retry can find its subject.
     #[prost(bool, tag = 5)]
     pub is_redeemed: bool,
+    #[prost(message, optional, tag = 300)]
+    pub rack: Option<super::Rack>,
     #[prost(message, optional, tag = 6)]
     pub origin: Option<Origin>,
 }

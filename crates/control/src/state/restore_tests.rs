@@ -342,7 +342,11 @@ fn a_pooled_device_has_one_unit_which_starts_with_no_holder() {
         port.apply_command(Command::AddEnrolmentToken(token)).unwrap();
     }
     let build_redemption = |text, headset| {
-        Command::RedeemEnrolmentToken(Redemption { hash: hash_token(text), headset })
+        Command::RedeemEnrolmentToken(Redemption {
+            hash: hash_token(text),
+            headset,
+            ..Default::default()
+        })
     };
     let get_unit =
         |port: &Port| (port.get_user("unit 1").headsets.clone(), port.get_user("unit 1").holder);

@@ -295,7 +295,8 @@ pub(super) fn adopt_revocations(state: &mut State, base: &Snapshot) {
     let has_all_requests = iter_requests().any(|(revision, _)| revision == base.revision);
     retain_records(&mut enrolments.tokens, |token| {
         let is_unchanged = |id| base.users.get(&id) == snapshot.users.get(&id);
-        let is_known = has_all_requests || token.user.map(UserId).is_none_or(is_unchanged);
+        let is_known = has_all_requests
+            || token.rack.is_none() && token.user.map(UserId).is_none_or(is_unchanged);
         token.is_redeemed || (is_known && !request_digests.contains(&digest_bytes(&token.hash)))
     });
 
@@ -327,7 +328,7 @@ pub(super) fn adopt_revocations(state: &mut State, base: &Snapshot) {
     let revoked_sessions = list.revoked_sessions.into_iter();
     sessions.records.extend(revoked_sessions.map(|session| (session.id.clone(), session)));
     if list.enrolment_revocation_count != enrolments.revocation_count {
-        enrolments.revoke_tokens(|token| token.user.is_some());
+        enrolments.revoke_tokens(|token| token.node.is_none());
         enrolments.revocation_count = list.enrolment_revocation_count;
     }
     let digests = BTreeSet::from_iter(list.digests);

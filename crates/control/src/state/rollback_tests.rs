@@ -70,8 +70,13 @@ fn each_kind_of_revocation_survives_a_rollback() {
             ..Default::default()
         })
     };
-    let build_redemption =
-        |text| Command::RedeemEnrolmentToken(Redemption { hash: hash_token(text), headset: 1 });
+    let build_redemption = |text| {
+        Command::RedeemEnrolmentToken(Redemption {
+            hash: hash_token(text),
+            headset: 1,
+            ..Default::default()
+        })
+    };
     let build_run = |change| {
         Command::RunScheduled(ScheduledRun { id: "night".into(), change, ..Default::default() })
     };
@@ -221,4 +226,26 @@ fn own_backup_revives_exactly_the_headsets_that_a_foreign_restore_removed() {
     }
     let get_headsets = |name| state.snapshot.find_user(name).unwrap().headsets.clone();
     assert_eq!(["anna", "bo"].map(get_headsets), [[HeadsetId(1)], [HeadsetId(3)]]);
+}
+
+#[test]
+fn a_rollback_never_returns_uses_to_a_rack_token_or_revives_it() {
+    let (mut old, hash) = (create_state(), hash_token("rack"));
+    let rack = Some(Rack { remaining_count: 2, ..Default::default() });
+    let token =
+        EnrolmentToken { hash: hash.clone(), rack, expires_at_ms: i64::MAX, ..Default::default() };
+    apply_command(&mut old, Command::AddEnrolmentToken(token)).unwrap();
+    let redemption = Redemption { hash: hash.clone(), headset: 1, label: Some("A1".into()) };
+    for (command, expected_count) in [
+        (build_command(Operation::mute_user("anna")).into(), 1),
+        (Command::RedeemEnrolmentToken(redemption), 0),
+        (Command::RevokeEnrolmentToken(hash), 0),
+    ] {
+        let mut new = old.clone();
+        apply_command(&mut new, command.clone()).unwrap();
+        assert_eq!(State::decode(&new.encode()).unwrap().enrolments, new.enrolments);
+        for state in adopt_state(&old, &new) {
+            assert_eq!(state.enrolments.tokens.len(), expected_count, "{command:?}");
+        }
+    }
 }

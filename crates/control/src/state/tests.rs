@@ -139,7 +139,11 @@ fn enrolment_token_works_once_and_only_before_its_expiry() {
         };
         apply_command(&mut state, Command::AddEnrolmentToken(token)).unwrap();
         let redemptions = [7, 8].map(|headset| {
-            Command::RedeemEnrolmentToken(Redemption { hash: hash_token(text), headset })
+            Command::RedeemEnrolmentToken(Redemption {
+                hash: hash_token(text),
+                headset,
+                ..Default::default()
+            })
         });
         assert_eq!(
             redemptions.map(|command| apply_command(&mut state, command)),

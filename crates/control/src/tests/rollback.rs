@@ -390,7 +390,7 @@ fn reboot_waits_for_an_added_relay_only_once_it_may_have_enrolled() {
         commit_command(&mut cluster, "token", Command::AddEnrolmentToken(token));
         let old_disk = cluster.copy_disk(1);
         if is_enrolled {
-            let redemption = crate::Redemption { hash, headset: 0 };
+            let redemption = crate::Redemption { hash, ..Default::default() };
             commit_command(&mut cluster, "enrol", Command::RedeemEnrolmentToken(redemption));
         }
         cluster.update_mock_relay(2, 1);

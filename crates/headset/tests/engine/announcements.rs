@@ -11,6 +11,8 @@ use crate::testbed::*;
 /// Above each cue, and each talker's harmonic.
 const WORD_HARMONIC: usize = 8;
 
+type Action = fn(&mut Testbed);
+
 fn create_phrase(harmonic: usize, millis: usize) -> Option<Phrase> {
     let get_sample = |index| (TAU * (harmonic * index % 120) as f32 / 120.0).sin();
     Some(Phrase::new(&Vec::from_iter((0..48 * millis).map(get_sample))))
@@ -44,11 +46,7 @@ fn measure_word_millis(testbed: &mut Testbed, harmonic: usize, duration_millis: 
 
 /// Runs `start_sound` with and without an announcement in progress. Wherever the output without one
 /// has sound, the other is the same, apart from a fade-out at the start of each sound.
-fn assert_sound_is_unchanged(
-    channel: &str,
-    start_sound: fn(&mut Testbed),
-    end_sound: fn(&mut Testbed),
-) -> Testbed {
+fn assert_sound_is_unchanged(channel: &str, start_sound: Action, end_sound: Action) -> Testbed {
     let [mut reference, mut testbed] = [channel; 2].map(start_testbed);
     testbed.clients[LISTENER].engine.set_phrase(0, create_phrase(WORD_HARMONIC, 10_000));
     reference.advance_millis(500);
@@ -67,7 +65,7 @@ fn assert_sound_is_unchanged(
     }
     assert!(compared_millis > 500, "compared {compared_millis} ms");
     end_sound(&mut testbed);
-    testbed.advance_millis(20_000);
+    testbed.advance_millis(40_000);
     assert!(!testbed.clients[LISTENER].engine.has_phrase(0), "the announcement did not resume");
     testbed
 }
@@ -82,7 +80,7 @@ fn an_announcement_changes_no_sample_of_a_lift_or_of_priority_speech() {
 
 #[test]
 fn an_announcement_changes_no_sample_of_an_alarm_and_plays_between_its_repetitions() {
-    let cases: [(Cue, fn(&mut Testbed)); 4] = [
+    let cases: [(Cue, Action); 4] = [
         (Cue::LinkLost, |testbed| testbed.set_link_state(LISTENER, LinkState::Down)),
         (Cue::MemberDropped, |testbed| testbed.set_link_state(TALKER, LinkState::Down)),
         (Cue::EmergencyWarning, |testbed| {

@@ -798,3 +798,26 @@ fn a_holder_who_is_lost_just_after_a_handover_alarms_the_lift_that_he_joins() {
     testbed.advance_millis(1700);
     assert_eq!(testbed.get_alarms(DRIVER), [Cue::MemberDropped]);
 }
+
+#[test]
+fn an_assignment_unlocks_a_device_after_a_wrong_badge_and_after_one_that_timed_out() {
+    for is_control_up in [true, false] {
+        let mut testbed = Testbed::start(1);
+        let unit = testbed.add_pooled_device("unit");
+        testbed.add_badge_user("anna", "crew");
+        testbed.advance_millis(1000);
+        testbed.is_control_up = is_control_up;
+        testbed.clients[unit].engine.sign_in(testbed.now, "unknown").unwrap();
+        testbed.advance_millis(4000);
+        testbed.is_control_up = true;
+        testbed.advance_millis(5000);
+        let assignment =
+            quayvox_routing::operation::SignIn { device: "unit".into(), user: "anna".into() };
+        testbed.apply_change([assignment.into()]);
+        testbed.advance_millis(1000);
+        assert_eq!(testbed.find_listeners(unit), [0], "is_control_up: {is_control_up}");
+        testbed.restart_client(unit);
+        testbed.advance_millis(1000);
+        assert_eq!(testbed.find_listeners(0), [unit], "is_control_up: {is_control_up}");
+    }
+}

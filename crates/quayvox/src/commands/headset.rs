@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use quayvox_client::{Options, enrol_headset, list_devices, run_client};
+use quayvox_client::{Options, enrol_at_first_start, enrol_headset, list_devices, run_client};
 
-use crate::standard_streams::print_line;
+use crate::standard_streams::{print_diagnostic, print_line};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -18,8 +18,8 @@ Examples:
 /// On a terminal it shows a screen. Otherwise it prints events as JSON lines (on standard error
 /// with `--output -`), and reads commands from standard input: press, release, channel NAME,
 /// next-channel, mode MODE, volume PERCENT, emergency, acknowledge,
-/// acknowledge-emergency, answer-emergency, fall, call USER, answer, hang-up, sign-in BADGE,
-/// sign-out, radio-check, status, quit.
+/// acknowledge-emergency, answer-emergency, fall, call USER, call-dispatch, answer, hang-up, sign-in BADGE,
+/// sign-out, radio-check, say-channel, status, quit.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, args_conflicts_with_subcommands = true)]
 pub struct Arguments {
@@ -28,6 +28,12 @@ pub struct Arguments {
     /// This headset's credentials file, which is rewritten at each certificate renewal
     #[arg(long, value_name = "FILE", required = true)]
     credentials: Option<PathBuf>,
+    /// Enrol with this token if the credentials file does not exist, and retry until that succeeds
+    #[arg(long, value_name = "TOKEN", env = "QUAYVOX_ENROLMENT_TOKEN", hide_env_values = true)]
+    enrolment_token: Option<String>,
+    /// This pooled device's label, for a rack's enrolment token
+    #[arg(long, env = "QUAYVOX_LABEL")]
+    label: Option<String>,
     #[command(flatten)]
     options: Options,
 }
@@ -42,6 +48,9 @@ enum Subcommand {
     Enrol {
         /// The output of `quayvox ctl user enrol NAME`
         token: String,
+        /// This pooled device's label, for a token from `quayvox ctl device enrol-rack`
+        #[arg(long, env = "QUAYVOX_LABEL")]
+        label: Option<String>,
         /// The file to create
         #[arg(long, value_name = "FILE")]
         credentials: PathBuf,
@@ -56,8 +65,8 @@ enum Subcommand {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.subcommand {
-        Some(Subcommand::Enrol { token, credentials: path, force }) => {
-            let name = enrol_headset(&token, &path, force)?.name;
+        Some(Subcommand::Enrol { token, label, credentials: path, force }) => {
+            let name = enrol_headset(&token, label.as_deref(), &path, force)?.name;
             print_line(format_args!("Enrolled a headset for {name}. Start it with:"));
             print_line(format_args!("  quayvox headset --credentials {}", path.display()));
         }
@@ -65,6 +74,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None => {
             let path =
                 arguments.credentials.expect("clap requires --credentials without a subcommand");
+            if let Some(token) = &arguments.enrolment_token {
+                enrol_at_first_start(token, arguments.label.as_deref(), &path, |error| {
+                    print_diagnostic(format_args!("cannot enrol; retrying: {error:#}"))
+                })?;
+            }
             run_client(&path, &arguments.options)?;
         }
     }

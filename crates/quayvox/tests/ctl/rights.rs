@@ -183,3 +183,29 @@ fn site_limit_applies_to_previews_and_schedules() {
         cluster.expect_failure(&format!("{line} --token {token}"), 1, &expected_text);
     }
 }
+
+#[test]
+fn a_dispatcher_assigns_and_enrols_only_the_devices_of_their_sites() {
+    let cluster = start_two_sites();
+    let token = add_account(&cluster, "--role dispatcher --site site-0");
+    cluster.run_lines(&["device add A1 --site site-0", "device add B1 --site site-1"]);
+    let seen = cluster.run_line("user add Cy --site site-0 --number 7")["version"].clone();
+    for line in [
+        "assign B1 Anna",
+        "assign A1 Bo",
+        "enrol-rack --count 5 --site site-1",
+        "enrol-rack --count 5",
+    ] {
+        cluster.expect_failure(&format!("device {line} --token {token}"), 1, "outside");
+    }
+    cluster.expect_failure("device assign Anna Cy", 1, "pooled device");
+    cluster.expect_failure("device enrol-rack --count 0", 1, "count must be in");
+    cluster.run_line(&format!("device assign A1 007 --token {token}"));
+    cluster.expect_failure(&format!("device assign A1 Anna --base-version {seen}"), 1, "A1");
+    assert_eq!(cluster.run_line("device list --search A1")[0]["holder"], "Cy");
+
+    cluster.run_line(&format!("device enrol-rack --count 5 --site site-0 --token {token}"));
+    assert_eq!(cluster.run_line("enrolment list")[0]["rack"]["remaining_count"], 5);
+    cluster.run_line("account update Mette --site site-1");
+    assert_eq!(cluster.run_line("enrolment list"), json!([]));
+}

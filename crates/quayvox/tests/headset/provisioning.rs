@@ -102,3 +102,85 @@ fn errors_at_start_name_the_cause() {
         );
     }
 }
+
+#[test]
+fn a_rack_token_enrols_its_count_of_devices_and_takes_over_none() {
+    let (cluster, [_]) = start_crew(2, ["anna"]);
+    let create_token = |options: &str| {
+        let issued = run_ctl(&cluster, &format!("device enrol-rack --site site-0 {options}"));
+        issued["token"].as_str().unwrap().to_owned()
+    };
+    let enrol_device = |token: &str, label: &str| {
+        let mut command = create_command(&["headset", "enrol", token, "--force", "--label", label]);
+        command.arg("--credentials").arg(cluster.get_path("unit.json")).output().unwrap()
+    };
+    for arguments in ["A1 --site site-0", "B1 --site site-1", "held --site site-0"] {
+        run_ctl(&cluster, &format!("device add {arguments}"));
+    }
+    run_ctl(&cluster, "device assign held anna");
+    let token = create_token("--count 3");
+    expect_success(enrol_device(&token, "a1"));
+    expect_success(enrol_device(&token, " A2 "));
+    run_ctl(&cluster, "device revoke A2");
+    for (label, cause) in [
+        ("A1", "already enrolled"),
+        ("A2", "was revoked"),
+        ("B1", "another site"),
+        ("anna", "no pooled device"),
+        ("held", "assigned to a user"),
+        ("", "name"),
+    ] {
+        assert_error(enrol_device(&token, label), cause);
+    }
+    let arguments = ["headset", "enrol", &token, "--credentials"];
+    assert_error(
+        create_command(&arguments).arg(cluster.get_path("other.json")).output().unwrap(),
+        "label",
+    );
+    let rack = json!({"site": "site-0", "remaining_count": 1});
+    assert_eq!(run_ctl(&cluster, "enrolment list")[0]["rack"], rack);
+    expect_success(enrol_device(&token, "A3"));
+    assert_error(enrol_device(&token, "A4"), "already been used");
+    let device = &run_ctl(&cluster, "device list --search A3")[0];
+    assert_eq!((&device["site"], &device["enrolled"]), (&json!("site-0"), &json!(true)));
+
+    let token = create_token("--count 9");
+    expect_success(enrol_device(&token, "A2"));
+    let id = run_ctl(&cluster, "enrolment list")[0]["id"].as_str().unwrap().to_owned();
+    run_ctl(&cluster, &format!("enrolment revoke {id}"));
+    assert_error(enrol_device(&token, "A4"), "revoked");
+    let token = create_token("--count 9 --lifetime-s 1");
+    wait_until("the token expires", || run_ctl(&cluster, "enrolment list") == json!([]));
+    assert_error(enrol_device(&token, "A4"), "expired");
+}
+
+#[test]
+fn a_service_retries_its_enrolment_until_the_cluster_answers_and_survives_a_lost_reply() {
+    let mut cluster = DevCluster::start(&["--control-nodes", "1"]);
+    let token =
+        run_ctl(&cluster, "device enrol-rack --count 1")["token"].as_str().unwrap().to_owned();
+    let path = cluster.get_path("unit.json");
+    let pending_path = path.with_added_extension("enrolling");
+    let start_service = || {
+        let mut command = HeadsetProcess::create_command(&path, "none", "--no-cues");
+        command.env("QUAYVOX_ENROLMENT_TOKEN", &token).env("QUAYVOX_LABEL", "A17");
+        HeadsetProcess::spawn(&mut command)
+    };
+    cluster.kill_node("control-0");
+    let (user, pending_key) = std::thread::scope(|scope| {
+        let service = scope.spawn(|| start_service().get_status()["user"].clone());
+        let key =
+            wait_for_value("the service stores its key", || std::fs::read(&pending_path).ok());
+        cluster.restart_node("control-0");
+        (service.join().unwrap(), key)
+    });
+    assert_eq!(user, "A17");
+    assert!(!pending_path.exists());
+
+    // These are the files after a crash between the commit and the reply.
+    std::fs::remove_file(&path).unwrap();
+    std::fs::write(&pending_path, pending_key).unwrap();
+    drop(start_service());
+    cluster.kill_node("control-0");
+    assert_eq!(start_service().get_status()["user"], "A17");
+}

@@ -53,9 +53,17 @@ struct Intercom {
 
 impl Intercom {
     fn start(cluster: &DevCluster, credentials_path: &Path) -> Self {
+        Self::start_with_arguments(cluster, credentials_path, &[])
+    }
+
+    fn start_with_arguments(
+        cluster: &DevCluster,
+        credentials_path: &Path,
+        arguments: &[&str],
+    ) -> Self {
         let (events_path, audio_path) = (cluster.get_path("events"), cluster.get_path("audio"));
         let mut command = compile_program(cluster, "examples/intercom.c");
-        command.args([credentials_path, &audio_path]).stdin(Stdio::piped());
+        command.args([credentials_path, &audio_path]).args(arguments).stdin(Stdio::piped());
         let process = ChildGuard::spawn(command.stdout(File::create(&events_path).unwrap()));
         let intercom = Self { process, events_path, audio_path };
         intercom.wait_for_event("ready");
@@ -150,6 +158,21 @@ fn the_example_signs_in_on_a_pooled_device_and_calls() {
         });
         intercom.exchange_tones(&mut peer);
     }
+}
+
+#[test]
+fn the_example_enrols_by_its_label_and_supplies_an_announcement() {
+    let (cluster, _) = start_cluster();
+    let issued = cluster.run_ctl_json(&["device", "enrol-rack", "--count", "1"]);
+    let (path, token) = (cluster.get_path("unit.json"), issued["token"].as_str().unwrap());
+    let mut intercom = Intercom::start_with_arguments(&cluster, &path, &[token, "Cab 3"]);
+    intercom.send_command("announcements da\nsay-channel");
+    assert_eq!(intercom.wait_for_event("announcement")["text"], "Ingen er logget ind.");
+    wait_until("the supplied audio plays", || {
+        let bytes = fs::read(&intercom.audio_path).unwrap();
+        let samples = bytes.as_chunks().0.iter().copied().map(f32::from_ne_bytes);
+        contains_tone(&Vec::from_iter(samples), 500.0)
+    });
 }
 
 #[test]

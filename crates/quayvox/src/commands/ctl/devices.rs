@@ -2,10 +2,12 @@
 
 use std::path::PathBuf;
 
-use quayvox_api::types::DeviceDetails;
+use quayvox_api::types::{
+    DeviceDetails, DeviceListQuery, DeviceProblem, IssuedEnrolmentToken, RackTokenRequest,
+};
 use quayvox_api::{Request, RequestError};
 use quayvox_routing::Operation;
-use quayvox_routing::operation::{AddDevice, RemoveUser, SignOut, UpdateUser};
+use quayvox_routing::operation::{AddDevice, RemoveUser, SignIn, SignOut, UpdateUser};
 
 use super::Context;
 use super::output::{format_optional, format_table, format_time};
@@ -48,9 +50,41 @@ pub enum DeviceCommand {
         #[arg(long)]
         lifetime_s: Option<u64>,
     },
-    /// List devices, with holder, last contact, battery level and software version
-    #[command(after_help = "Example:\n  quayvox ctl device list --search Anna")]
-    List(ListOptions),
+    /// Print one token with which many devices enrol themselves, each under its own label
+    #[command(
+        alias = "enroll-rack",
+        after_help = "Example:\n  quayvox ctl device enrol-rack --count 2500 --site North"
+    )]
+    EnrolRack {
+        /// How many devices the token enrols
+        #[arg(long)]
+        count: u32,
+        /// The site of each device
+        #[arg(long)]
+        site: Option<String>,
+        /// How long the token is valid [default: 86400]
+        #[arg(long)]
+        lifetime_s: Option<u64>,
+    },
+    /// List devices, with holder, last contact, battery level, software version and problems
+    #[command(after_help = "Example:\n  quayvox ctl device list --attention --site North")]
+    List {
+        #[command(flatten)]
+        options: ListOptions,
+        /// Only those that need attention
+        #[arg(long)]
+        attention: bool,
+        /// List personal headsets instead, by user
+        #[arg(long)]
+        personal: bool,
+    },
+    /// Sign a user in on a device with no badge; this signs out its holder, and the user's other device
+    #[command(after_help = "Example:\n  quayvox ctl device assign A17 Anna --wait")]
+    Assign {
+        label: String,
+        /// A name or an employee number
+        user: String,
+    },
     /// Sign out a device's holder
     #[command(after_help = "Example:\n  quayvox ctl device sign-out A17 --wait")]
     SignOut { label: String },
@@ -86,6 +120,7 @@ pub async fn run_command(command: DeviceCommand, context: &Context) -> anyhow::R
             let user = require_device(device).await?;
             UpdateUser { user, name: label, site, ..UpdateUser::default() }.into()
         }
+        DeviceCommand::Assign { label, user } => SignIn { device: label, user }.into(),
         DeviceCommand::SignOut { label } => SignOut { device: label }.into(),
         DeviceCommand::Remove { label } => RemoveUser { user: require_device(label).await? }.into(),
         DeviceCommand::Credentials { label, output } => {
@@ -94,12 +129,25 @@ pub async fn run_command(command: DeviceCommand, context: &Context) -> anyhow::R
         DeviceCommand::Enrol { label, lifetime_s } => {
             return print_enrolment_token(require_device(label).await?, lifetime_s, context).await;
         }
+        DeviceCommand::EnrolRack { count, site, lifetime_s } => {
+            let body = RackTokenRequest { key: context.key.clone(), site, count, lifetime_s };
+            let request = Request::post_json("/v1/enrolment-tokens/rack", &body);
+            return context
+                .print_response(request, |issued: &IssuedEnrolmentToken| issued.token.clone())
+                .await;
+        }
         DeviceCommand::Revoke { label } => {
             return revoke_all_headsets(require_device(label).await?, context).await;
         }
-        DeviceCommand::List(options) => {
+        DeviceCommand::List {
+            options: ListOptions { search, site, stale },
+            attention,
+            personal,
+        } => {
+            let query = DeviceListQuery { search, site, stale, attention, personal };
+            let request = Request::get("/v1/devices").with_query(&query).allow_stale(stale);
             let format_text = |devices: &Vec<_>| format_devices(devices);
-            return context.print_response(options.into_request("/v1/devices"), format_text).await;
+            return context.print_response(request, format_text).await;
         }
     };
     context.submit_change(operation).await
@@ -122,7 +170,25 @@ fn format_devices(devices: &[DeviceDetails]) -> String {
             format_optional(contact.map(|(time, site)| format!("{time} at {site}"))),
             format_optional(device.battery_percent.map(|percent| format!("{percent}%"))),
             format_optional(device.software_version.as_ref()),
+            Vec::from_iter(device.attention.iter().map(describe_problem)).join(", "),
         ]
     });
-    format_table(["LABEL", "SITE", "HOLDER", "STATE", "LAST SEEN", "BATTERY", "SOFTWARE"], rows)
+    format_table(
+        ["LABEL", "SITE", "HOLDER", "STATE", "LAST SEEN", "BATTERY", "SOFTWARE", "ATTENTION"],
+        rows,
+    )
+}
+
+fn describe_problem(problem: &DeviceProblem) -> &'static str {
+    match problem {
+        DeviceProblem::OfflineWithHolder => "offline with a holder",
+        DeviceProblem::Locked => "locked",
+        DeviceProblem::MicrophoneLost => "no microphone",
+        DeviceProblem::EarpieceLost => "no earpiece",
+        DeviceProblem::LowBattery => "low battery",
+        DeviceProblem::PoorLink => "poor link",
+        DeviceProblem::NotEnrolled => "not enrolled",
+        DeviceProblem::Missing => "missing for 7 days",
+        DeviceProblem::OutdatedSoftware => "old software",
+    }
 }

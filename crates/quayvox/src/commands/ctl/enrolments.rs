@@ -37,16 +37,24 @@ pub async fn run_command(command: EnrolmentCommand, context: &Context) -> anyhow
 }
 
 fn format_tokens(tokens: &[PendingEnrolment]) -> String {
-    let rows =
-        tokens.iter().cloned().map(|PendingEnrolment { id, user, node, expires_at, origin }| {
+    let rows = tokens.iter().cloned().map(
+        |PendingEnrolment { id, user, node, rack, expires_at, origin }| {
+            let rack = rack.map(|rack| {
+                format!(
+                    "{} more devices at {}",
+                    rack.remaining_count,
+                    rack.site.as_deref().unwrap_or("no site")
+                )
+            });
             [
                 id,
-                format_optional(user),
+                format_optional(user.or(rack)),
                 format_optional(node),
                 format_time(expires_at),
                 format_creator(&origin),
             ]
-        });
+        },
+    );
     format_table(["ID", "USER", "NODE", "EXPIRES", "CREATOR"], rows)
 }
 

@@ -108,13 +108,13 @@ pub struct EmployeeOptions {
 pub struct ListOptions {
     /// Only names that contain this text, in any letter case
     #[arg(long)]
-    search: Option<String>,
+    pub search: Option<String>,
     /// Only those of this site
     #[arg(long)]
-    site: Option<String>,
+    pub site: Option<String>,
     /// Accept an answer that may be old, which needs no majority
     #[arg(long)]
-    stale: bool,
+    pub stale: bool,
 }
 
 impl ListOptions {

@@ -29,6 +29,7 @@ pub enum Cue {
     SiteFallback,
     Emergency,
     EmergencyAcknowledged,
+    EmergencyEscalated,
     MicrophoneLost,
     MemberLeft,
     NotHeard,
@@ -51,7 +52,7 @@ pub enum Cue {
 }
 
 impl Cue {
-    pub const ALL: [Self; 32] = [
+    pub const ALL: [Self; 33] = [
         Self::Moved,
         Self::Muted,
         Self::Unmuted,
@@ -65,6 +66,7 @@ impl Cue {
         Self::SiteFallback,
         Self::Emergency,
         Self::EmergencyAcknowledged,
+        Self::EmergencyEscalated,
         Self::MicrophoneLost,
         Self::MemberLeft,
         Self::NotHeard,
@@ -98,7 +100,7 @@ impl Cue {
                 Tone::Confirmation
             }
             Moved | MemberLeft | SiteFallback | MicrophoneClosed | CallStarted | CallEnded
-            | Patched | Unpatched => Tone::Change,
+            | Patched | Unpatched | EmergencyEscalated => Tone::Change,
             Muted | TalkingWhileMuted | NoListeners | MembersUnreachable | NotHeard
             | StuckButton | MicrophoneLost | EarpieceLost | TalkControlLost | NoTalkChannel
             | CredentialsRefused | AlertOnly | RequestRefused | SignedOut => Tone::Fault,

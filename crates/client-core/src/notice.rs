@@ -89,6 +89,10 @@ pub enum Notice {
         user: String,
         site: Name,
     },
+    EmergencyEscalated {
+        user: String,
+        site: Name,
+    },
     EmergencyAcknowledged {
         user: String,
         dispatcher: String,
@@ -422,6 +426,10 @@ impl Directory {
                     Notice::Emergency { user: alert.user_name, site }
                 }
             },
+            Event::AlertEscalated(alert) => {
+                let site = self.get_site_name(SiteId(alert.site));
+                Notice::EmergencyEscalated { user: alert.user_name, site }
+            }
             Event::RadioCheckCompleted(result) => Notice::RadioCheck {
                 sent_frame_count: result.sent_frame_count,
                 returned_frame_count: result.returned_frame_count,

@@ -8,6 +8,7 @@ mod button_binding;
 mod context;
 mod engine_loop;
 mod enrolment;
+mod gpsd;
 mod interface;
 mod logging;
 mod network;
@@ -41,6 +42,9 @@ pub fn run_client(credentials_path: &std::path::Path, options: &Options) -> anyh
         interface::badge_reader::spawn_reader(path, &context)?;
     }
     battery::spawn_battery_monitor(context.clone());
+    if let Some(address) = options.gpsd {
+        gpsd::spawn_gpsd_reader(address, context.clone());
+    }
     let _socket = options
         .control_socket
         .as_deref()

@@ -64,6 +64,9 @@ pub struct Options {
     /// setting, at first off]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) lone_worker: Option<u32>,
+    /// Take the position from gpsd; it is sent only during an emergency or an evacuation
+    #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:2947")]
+    pub(crate) gpsd: Option<SocketAddr>,
     /// Accept commands, one per line, on this Unix socket
     #[arg(long, value_name = "PATH")]
     pub(crate) control_socket: Option<PathBuf>,

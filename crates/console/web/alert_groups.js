@@ -1,5 +1,6 @@
 // Groups the emergencies by place when there are too many for a row each.
 
+import { describeLocation, omitLocation } from "./alert_location.js";
 import {
   createAcknowledgeButton,
   createEmergencyContent,
@@ -8,7 +9,7 @@ import {
   groupItems,
 } from "./alerts.js";
 import { postJson } from "./api.js";
-import { createButton, createElement, createRow, createTime } from "./dom.js";
+import { createButton, createElement, createRow, createTime, setText } from "./dom.js";
 import { createLineList, showDialog } from "./forms.js";
 import { createValueRow } from "./live_list.js";
 import { publishUpdate } from "./store.js";
@@ -142,6 +143,20 @@ function createGroupRow(group) {
   return { element, renderItem };
 }
 
+/** A new position changes only one element, because replacing a button loses a click. */
+function createSenderRow() {
+  const location = createElement("span", { className: "location", ariaLive: "off" });
+  /** @type {import("./live_list.js").Row<Emergency>} */
+  const row = createValueRow(createElement("div", {}), (emergency, element) =>
+    createEmergencyContent(emergency, element, location),
+  );
+  /** @param {Emergency} emergency */
+  function renderItem(emergency) {
+    setText(location, describeLocation(emergency.alerts));
+    row.renderItem({ ...emergency, alerts: emergency.alerts.map(omitLocation) });
+  }
+  return { element: row.element, renderItem };
+}
+
 /** @type {(item: EmergencyRow) => import("./live_list.js").Row<any>} */
-export const createEmergencyRow = (item) =>
-  "alerts" in item ? createValueRow(createElement("div", {}), createEmergencyContent) : createGroupRow(item);
+export const createEmergencyRow = (item) => ("alerts" in item ? createSenderRow() : createGroupRow(item));

@@ -1,6 +1,6 @@
 // Emergency alerts: a flashing row on every page, and a repeating tone.
 
-import { canChangeSite, postJson } from "./api.js";
+import { canChange, canChangeSite, postJson } from "./api.js";
 import { createButton, createElement, createRow, createTime } from "./dom.js";
 import { showOnBoard } from "./pages/board.js";
 import { TOUCH_REACTION_MS } from "./pointer.js";
@@ -17,6 +17,10 @@ import { createAnswerButton } from "./voice/panel.js";
  * @property {string} user_name
  * @property {string} site
  * @property {string} [place] The most exact known location.
+ * @property {string | null} [located_at]
+ * @property {import("./alert_location.js").Position | null} [position]
+ * @property {string | null} [position_at]
+ * @property {boolean} [escalated]
  * @property {string[]} channels
  * @property {string} raised_at
  * @property {boolean} provisional `raised_at` may still move earlier.
@@ -79,8 +83,9 @@ export function handleAcknowledgeKey(event) {
 /**
  * @param {Emergency} emergency
  * @param {HTMLElement} row
+ * @param {HTMLElement} location Its owner keeps it current.
  */
-export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row) {
+export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row, location) {
   const latest = alerts[alerts.length - 1];
   const { id, user_name, acknowledged_by } = latest;
   const channels = new Set(alerts.flatMap((alert) => alert.channels));
@@ -100,6 +105,7 @@ export function createEmergencyContent({ isOpen, alerts, mayAcknowledge }, row) 
       createTime(alerts[0].raised_at),
       alerts[0].provisional && " or earlier",
       alerts.length > 1 && ` · pressed ${alerts.length} times`,
+      location,
     ),
     createRow(
       isOpen && createButton("Show on board", () => showOnBoard(user_name), "link"),
@@ -141,7 +147,10 @@ export function listEmergencies() {
       key: `emergency ${userId}`,
       isOpen: open.length > 0,
       alerts,
-      mayAcknowledge: canChangeSite(alerts[0].site) || (!!user && canChangeEntity(user)),
+      mayAcknowledge:
+        canChangeSite(alerts[0].site) ||
+        (!!user && canChangeEntity(user)) ||
+        (canChange() && open.some(({ escalated }) => escalated)),
     };
   });
 }

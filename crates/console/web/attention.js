@@ -116,6 +116,8 @@ function showEmergenciesInDialogs(signal) {
   }
   dialogEvents.addEventListener("change", renderEmergencies, { signal });
   subscribeTo("alerts", renderEmergencies, signal);
+  // The age of a position grows.
+  subscribeTo("status", renderEmergencies, signal);
 }
 
 /**

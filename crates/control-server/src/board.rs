@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::Stream;
-use quayvox_api::types::{Alert, BoardMessage, ChannelRow, UserRow, UserRowDetails};
+use quayvox_api::types::{Alert, BoardMessage, ChannelRow, Position, UserRow, UserRowDetails};
 use quayvox_routing::{Channel, ChannelId, Snapshot, User, UserId, UserKind};
 use tokio::sync::broadcast;
 use tokio::task::block_in_place;
@@ -106,7 +106,9 @@ impl Contents {
             Some((alerts, old_alerts)) => {
                 let mut old: HashMap<_, _> =
                     old_alerts.iter().map(|alert| (&alert.id, alert)).collect();
-                let changed = alerts.iter().filter(|alert| old.remove(&alert.id) != Some(*alert));
+                let changed = alerts.iter().filter(|alert| {
+                    old.remove(&alert.id).is_none_or(|old| !is_same_apart_from_age(old, alert))
+                });
                 message.changed_alerts = changed.cloned().collect();
                 message.removed_alerts = old.into_keys().cloned().collect();
             }
@@ -141,6 +143,12 @@ impl Contents {
         }
         message
     }
+}
+
+fn is_same_apart_from_age(old: &Alert, new: &Alert) -> bool {
+    let Some((old_fix, new_fix)) = old.position.zip(new.position) else { return old == new };
+    let position = Some(Position { age_ms: new_fix.age_ms, ..old_fix });
+    Alert { position, ..old.clone() } == *new
 }
 
 fn build_channel_row(channel: &Arc<Channel>) -> ChannelRow {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use imbl::OrdMap;
-use quayvox_protocol::access::{Alert, AlertId, OfferTimer};
+use quayvox_protocol::access::{Alert, AlertId, Location, OfferTimer};
 use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Change, NodeId, UserId};
@@ -20,6 +20,12 @@ const MAX_SEARCHED_RECORD_COUNT: usize = 10_000;
 /// Of the closed alerts that a restore adds, only this many of the newest are sent, as relays keep no more.
 const MAX_PUBLISHED_CLOSED_COUNT: usize = 4096;
 
+#[derive(Clone, Copy, Default, PartialEq)]
+struct AlertDetails {
+    location: Option<Location>,
+    is_escalated: bool,
+}
+
 /// The alerts that a node knows in a later state than its log has. Cloned in constant time.
 #[derive(Clone, Default)]
 pub struct UnloggedAlerts {
@@ -27,6 +33,8 @@ pub struct UnloggedAlerts {
     offered: OrdMap<AlertId, AlertRecord>,
     /// Acknowledgements through this node's API, which a crash would lose.
     unconfirmed: OrdMap<AlertId, AlertRecord>,
+    /// Of open alerts. They change too often for the log, which gets them with the acknowledgement.
+    details: OrdMap<AlertId, AlertDetails>,
 }
 
 impl UnloggedAlerts {
@@ -34,6 +42,26 @@ impl UnloggedAlerts {
     pub fn find_record<'a>(&'a self, log: &'a AlertLog, id: AlertId) -> Option<&'a AlertRecord> {
         let records = log.get_record(id).into_iter().chain(self.offered.get(&id));
         records.max_by_key(|record| record.alert.get_progress())
+    }
+
+    /// Returns the alert of `record` at `time_ms`, with its latest location and its escalation.
+    pub fn build_current_alert(&self, state: &State, record: &AlertRecord, time_ms: i64) -> Alert {
+        let mut alert = record.build_message(time_ms);
+        let details = self.details.get(&alert.id).copied().unwrap_or_default();
+        alert.location = Location::merge(alert.location, details.location);
+        // No relay may be in reach.
+        alert.is_escalated |=
+            details.is_escalated || alert.is_escalation_due(&state.snapshot.topology);
+        alert
+    }
+
+    fn merge_details(&mut self, log: &AlertLog, offer: &Alert) {
+        let is_open = log.get_record(offer.id).is_none_or(|record| record.alert.is_open());
+        if is_open && (offer.location.is_some() || offer.is_escalated) {
+            let details = self.details.entry(offer.id).or_default();
+            details.location = Location::merge(details.location, offer.location);
+            details.is_escalated |= offer.is_escalated;
+        }
     }
 
     /// Returns the ids of `record` and of its sender's earlier open alerts.
@@ -173,6 +201,7 @@ impl AlertRecorder {
 
     /// Returns this node's state of the alert, if it is later than `offer`.
     fn merge_offer(&mut self, state: &State, time_ms: i64, offer: &Alert) -> Option<Alert> {
+        self.unlogged.merge_details(&state.alerts, offer);
         let offered = AlertRecord::new(time_ms, offer.clone());
         let record = match self.unlogged.find_record(&state.alerts, offer.id) {
             None => add_channels(state, offered),
@@ -188,7 +217,11 @@ impl AlertRecorder {
                 record
             }
             Some(known) if known.alert.is_open() && !offer.is_open() => {
-                known.add_acknowledgement(&offered)
+                let mut record = known.add_acknowledgement(&offered);
+                record
+                    .alert
+                    .merge_details(&self.unlogged.build_current_alert(state, &record, time_ms));
+                record
             }
             Some(known) => {
                 let is_later = known.alert.get_progress() > offer.get_progress();
@@ -210,7 +243,8 @@ impl AlertRecorder {
     ) {
         let known = self.unlogged.find_record(&control.get_state().alerts, id);
         let Some(known) = known.filter(|record| record.alert.is_open()) else { return };
-        let alert = known.build_message(time_ms).into_acknowledged(name);
+        let alert = self.unlogged.build_current_alert(control.get_state(), known, time_ms);
+        let alert = alert.into_acknowledged(name);
         let record = AlertRecord {
             channels: known.channels.clone(),
             ..AlertRecord::new(time_ms, alert.clone())
@@ -275,6 +309,9 @@ impl AlertRecorder {
                 {
                     records.remove(&id);
                 }
+            }
+            if !record.alert.is_open() {
+                self.unlogged.details.remove(&id);
             }
             let is_needed = was_known || record.alert.is_open();
             if control.is_leader() && (is_needed || index >= first_recent_index) {

@@ -1,10 +1,11 @@
 //! The alarms of an emergency: its siren, and the warning to a sender whom no one hears.
 
 use quayvox_audio::Cue;
+use quayvox_protocol::access::Alert;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::ChannelId;
+use quayvox_routing::{ChannelId, UserId};
 
-use crate::Headset;
+use crate::{Event, Headset};
 
 impl Headset {
     pub(crate) fn update_siren(&mut self, now: LocalTime) {
@@ -18,6 +19,17 @@ impl Headset {
         let is_unheard =
             self.emergencies.track_listeners(now, self.presence.has_listeners(channel));
         self.alarms.set_active(now, Cue::NoListeners, is_unheard, &mut self.outputs);
+    }
+
+    /// Call it with each merged `alert` whose sender had no escalated one before.
+    pub(crate) fn report_escalation(&mut self, alert: Alert) {
+        let sender = UserId(alert.id.user);
+        if self.emergencies.has_escalated_alert(sender) {
+            self.outputs.emit_event(Event::AlertEscalated(alert));
+            if sender == self.emergencies.get_user() {
+                self.outputs.play_cue(Cue::EmergencyEscalated);
+            }
+        }
     }
 
     /// No acknowledgement can reach a headset that the relays reject, so its user may stop the siren.

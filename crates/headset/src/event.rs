@@ -103,6 +103,8 @@ pub enum Event {
     },
     /// An emergency alert was raised or acknowledged; once for each. It may be this user's own.
     Alert(Alert),
+    /// No one has acknowledged the alert in time, so the dispatchers of all sites get it.
+    AlertEscalated(Alert),
     /// `None` if the call has ended, or this headset has left it.
     CallChanged(Option<CallStatus>),
     /// A call or a sign-in has failed, and never applies.

@@ -1,6 +1,7 @@
 //! The device's coordinates, which it sends only during its emergency or an evacuation.
 
-use quayvox_protocol::access::Position;
+use quayvox_protocol::access::{Location, Position};
+use quayvox_protocol::datagram::LinkIndex;
 use quayvox_protocol::time::LocalTime;
 
 use crate::Headset;
@@ -15,5 +16,17 @@ impl Headset {
     /// Returns the latest fix, with its age at `now`.
     pub fn get_position(&self, now: LocalTime) -> Option<Position> {
         self.position.map(|(set_at, position)| position.add_age(now - set_at))
+    }
+
+    /// Returns `None` if neither the access point nor a fix is known.
+    pub(crate) fn build_location(&self, now: LocalTime) -> Option<Location> {
+        let access_point =
+            self.access_point.filter(|_| self.connections.get_active_link() == LinkIndex::First);
+        let (bssid, position) = (access_point.map(|point| point.bssid), self.get_position(now));
+        (bssid.is_some() || position.is_some()).then_some(Location {
+            alert_age_ms: 0,
+            bssid,
+            position,
+        })
     }
 }

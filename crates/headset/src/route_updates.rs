@@ -421,7 +421,7 @@ impl Headset {
         }
         let mut has_sent = false;
         let user = self.emergencies.get_user();
-        self.emergencies.handle_timeout(now, |mut message| {
+        self.emergencies.handle_timeout(now, self.build_location(now), |mut message| {
             has_sent = true;
             if let HeadsetMessage::OfferAlert(alert) = &mut message
                 && alert.id.user == user.0
@@ -445,6 +445,7 @@ impl Headset {
         if self.emergencies.restore_voice(now, &alert) {
             self.update_routes(now);
         }
+        let was_escalated = self.emergencies.has_escalated_alert(UserId(alert.id.user));
         if self.emergencies.merge_alert(now, &alert) {
             self.outputs.emit_event(Event::Alert(alert.clone()));
             let sender = Some(UserId(alert.id.user));
@@ -456,6 +457,9 @@ impl Headset {
                 self.outputs.play_cue(Cue::EmergencyAcknowledged);
             }
             self.update_routes(now);
+        }
+        if !was_escalated {
+            self.report_escalation(alert);
         }
         self.offer_alerts(now);
     }

@@ -21,6 +21,9 @@ pub fn describe_operation(operation: &Operation) -> String {
         O::UpdateSite(UpdateSite { site, active_relays }) => {
             format!("update site {site}{}", format_field("active_relays", &Some(active_relays)))
         }
+        O::SetEscalationTimeout(SetEscalationTimeout { site, timeout_s }) => {
+            format!("set the escalation timeout of site {site} to {timeout_s} s")
+        }
         O::RemoveSite(RemoveSite { site }) => format!("remove site {site}"),
         O::AddNode(add) => format!(
             "add {} node {} at {}{}{}",

@@ -62,7 +62,10 @@ pub use recovery::{RecoveryData, RecoveryUpdate};
 pub use rotation::RotationPhase;
 pub use snapshot::{Affected, ChainHash, Snapshot};
 pub use spelling::{NameResolver, TextSearch, normalize_spacing, transliterate_name};
-pub use topology::{Node, Role, Site, Topology, compute_rendezvous_score};
+pub use topology::{
+    DEFAULT_ESCALATION_TIMEOUT_S, MAX_ESCALATION_TIMEOUT_S, Node, Role, Site, Topology,
+    compute_rendezvous_score,
+};
 pub use usage::*;
 pub use user_rights::UserRights;
 pub use view::{ApplyViewError, View, ViewUpdate};

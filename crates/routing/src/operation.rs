@@ -82,6 +82,11 @@ define_operations! { public {
         #[prost(uint32, tag = 2)] pub active_relays: u32,
     }
     /// Fails while a node, user or channel belongs to the site.
+    /// Sets after how many seconds an unacknowledged emergency of the site escalates; 1 to 600.
+    SetEscalationTimeout = 240 {
+        #[prost(string, tag = 1)] pub site: String,
+        #[prost(uint32, tag = 2)] pub timeout_s: u32,
+    }
     RemoveSite = 2 {
         #[prost(string, tag = 1)] pub site: String,
     }
@@ -348,6 +353,7 @@ impl Operation {
                 | RemoveNode(_)
                 | Self::SetNodeHost(_)
                 | Self::SetNodeRoom(_)
+                | Self::SetEscalationTimeout(_)
                 | Self::RotateAuthority(_)
         )
     }

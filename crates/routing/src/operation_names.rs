@@ -32,9 +32,9 @@ macro_rules! visit_names {
         use Operation as O;
         let (kind, subject, assigned, site, channels) = match $operation {
             O::AddSite(add) => (Site, None, Some($($borrow)+ add.name), None, [None, None]),
-            O::UpdateSite(UpdateSite { site, .. }) | O::RemoveSite(RemoveSite { site }) => {
-                (Site, Some(site), None, None, [None, None])
-            }
+            O::UpdateSite(UpdateSite { site, .. })
+            | O::SetEscalationTimeout(SetEscalationTimeout { site, .. })
+            | O::RemoveSite(RemoveSite { site }) => (Site, Some(site), None, None, [None, None]),
             O::AddNode(add) => {
                 (Node, None, Some($($borrow)+ add.name), Some($($borrow)+ add.site), [None, None])
             }

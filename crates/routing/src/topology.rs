@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::operation::RotateAuthority;
 use crate::{NodeId, Revision, SiteId, fold_name};
+
+pub const DEFAULT_ESCALATION_TIMEOUT_S: u32 = 30;
+pub const MAX_ESCALATION_TIMEOUT_S: u32 = 600;
 
 #[derive(
     Clone,
@@ -54,6 +58,9 @@ pub struct Site {
     /// In a headset's slice: some relays of the site are omitted.
     #[serde(default)]
     pub is_partial: bool,
+    /// `None` means [`DEFAULT_ESCALATION_TIMEOUT_S`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub escalation_timeout_s: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +111,12 @@ impl Topology {
     pub fn find_site(&self, name: &str) -> Option<&Site> {
         let key = fold_name(name);
         self.sites.values().find(|site| fold_name(&site.name) == key)
+    }
+
+    /// Returns for how long an emergency that was raised at `site` is open before it escalates.
+    pub fn get_escalation_timeout(&self, site: SiteId) -> Duration {
+        let timeout_s = self.sites.get(&site).and_then(|site| site.escalation_timeout_s);
+        Duration::from_secs(timeout_s.unwrap_or(DEFAULT_ESCALATION_TIMEOUT_S).into())
     }
 
     pub fn find_node(&self, name: &str) -> Option<&Node> {

@@ -110,17 +110,49 @@ pub struct BoardMessage {
     pub status: Option<ClusterStatus>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// WGS 84 coordinates, in degrees.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Position {
+    pub latitude: f64,
+    pub longitude: f64,
+    /// The radius of the horizontal error, if the device knows it.
+    pub accuracy_m: Option<u32>,
+    /// The time from the fix until this message was built.
+    pub age_ms: u64,
+}
+
+impl From<quayvox_protocol::access::Position> for Position {
+    fn from(position: quayvox_protocol::access::Position) -> Self {
+        let (latitude, longitude) = (position.get_latitude(), position.get_longitude());
+        Self { latitude, longitude, accuracy_m: position.accuracy_m, age_ms: position.age_ms }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Alert {
     pub id: String,
     pub user: UserId,
     pub user_name: String,
     /// Where the headset is.
     pub site: String,
-    /// The most exact known location: the site and, while the alert is open, the access point that the
-    /// headset reported last. Alerts with equal values form a group.
+    /// The most exact known location: the site, and the access point that the headset reported last
+    /// before the acknowledgement. Alerts with equal values form a group.
     #[serde(default)]
     pub place: String,
+    /// When the headset last reported `place` or `position`.
+    #[serde(default)]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub located_at: Option<Timestamp>,
+    /// The headset's last fix before the acknowledgement.
+    #[serde(default)]
+    pub position: Option<Position>,
+    /// When that fix was taken. The board does not repeat an alert only because `position.age_ms` grows.
+    #[serde(default)]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub position_at: Option<Timestamp>,
+    /// No one acknowledged it within its site's escalation timeout, so all dispatchers have got it.
+    #[serde(default)]
+    pub escalated: bool,
     /// The sender's channels at the press. An alert that release 0.2.0 logged has the current ones
     /// while it is open, and then none.
     pub channels: Vec<String>,
@@ -137,6 +169,12 @@ pub struct Alert {
     /// a relay that is cut off then corrects them.
     #[serde(default)]
     pub provisional: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EscalationTimeout {
+    pub site: String,
+    pub timeout_s: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]

@@ -221,7 +221,9 @@ fn find_topic(cue: Cue) -> Option<Topic> {
         LinkLost | LinkRestored => Topic::Link,
         MemberDropped => Topic::LostMembers,
         Emergency => Topic::Emergency,
-        MicrophoneOpened | MicrophoneClosed | AlertOnly => Topic::EmergencyMicrophone,
+        MicrophoneOpened | MicrophoneClosed | AlertOnly | EmergencyEscalated => {
+            Topic::EmergencyMicrophone
+        }
         CredentialsRefused => Topic::Enrolment,
         MicrophoneLost => Topic::Microphone,
         EarpieceLost => Topic::Earpiece,

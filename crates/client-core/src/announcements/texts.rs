@@ -107,6 +107,10 @@ impl Language {
             Cue::MicrophoneOpened => ["Speak now.", "Tal nu."],
             Cue::MicrophoneClosed => ["Microphone closed.", "Mikrofonen er lukket."],
             Cue::AlertOnly => ["Alert only. No one hears you.", "Kun alarm. Ingen kan høre dig."],
+            Cue::EmergencyEscalated => [
+                "No answer yet. Alerting all dispatchers.",
+                "Intet svar endnu. Alle vagter alarmeres.",
+            ],
             Cue::EmergencyWarning => ["Press the talk button.", "Tryk på taleknappen."],
             Cue::SignedOut => ["No one is signed in.", "Ingen er logget ind."],
             _ => return None,

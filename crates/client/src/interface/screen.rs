@@ -227,6 +227,7 @@ fn describe_cue(cue: Cue) -> &'static str {
         Cue::SiteFallback => "This site's relays are down",
         Cue::Emergency => "Emergency",
         Cue::EmergencyAcknowledged => "Emergency acknowledged",
+        Cue::EmergencyEscalated => "No one has answered yet; every dispatcher is now alerted",
         Cue::MicrophoneLost => "The microphone is disconnected or muted",
         Cue::EarpieceLost => "The earpiece is disconnected or muted",
         Cue::TalkControlLost => "The talk button is disconnected",
@@ -275,6 +276,7 @@ fn describe_notice(notice: &Notice) -> Option<String> {
         Notice::MemberLeft { user, channel } => format!("{user} left {channel}"),
         Notice::MemberDropped { user, channel } => format!("{user} dropped out of {channel}"),
         Notice::Emergency { user, site } => format!("Emergency: {user} at {site}"),
+        Notice::EmergencyEscalated { user, .. } => format!("The emergency of {user} has escalated"),
         Notice::EmergencyAcknowledged { user, dispatcher } => {
             format!("{dispatcher} acknowledged the emergency of {user}")
         }

@@ -19,7 +19,10 @@ const DEFAULT_LIST_WINDOW: Duration = Duration::from_mins(10);
 const CORRECTION_WINDOW_MS: i64 = 30_000;
 
 pub fn build_router() -> ApiRouter {
-    ApiRouter::new().routes(routes!(list_alerts)).routes(routes!(acknowledge_alert))
+    ApiRouter::new()
+        .routes(routes!(list_alerts))
+        .routes(routes!(acknowledge_alert))
+        .routes(routes!(list_escalation_timeouts))
 }
 
 pub(super) fn collect_records(state: &NodeState, since: Option<Timestamp>) -> Vec<&AlertRecord> {
@@ -32,11 +35,17 @@ pub fn collect_alerts(state: &NodeState, since: Option<Timestamp>) -> Vec<Alert>
     describe_records(state, collect_records(state, since))
 }
 
-fn describe_records(state: &NodeState, records: Vec<&AlertRecord>) -> Vec<Alert> {
+pub fn describe_records(state: &NodeState, records: Vec<&AlertRecord>) -> Vec<Alert> {
     let convert_time = |time_ms| Timestamp::from_millisecond(time_ms).unwrap_or_default();
-    let settled_before_ms = state.clock.get_time().as_millisecond() - CORRECTION_WINDOW_MS;
+    let now_ms = state.clock.get_time().as_millisecond();
+    let settled_before_ms = now_ms - CORRECTION_WINDOW_MS;
     let describe_record = |record: &AlertRecord| {
-        let (alert, user) = (&record.alert, UserId(record.alert.id.user));
+        let (alert, user) = (&state.build_current_alert(record), UserId(record.alert.id.user));
+        let position = alert.location.and_then(|location| location.position);
+        let located_at_ms = (alert.location)
+            .map(|location| record.raised_at_ms.saturating_add_unsigned(location.alert_age_ms));
+        let position_at_ms = (located_at_ms.zip(position))
+            .map(|(time_ms, position)| time_ms.saturating_sub_unsigned(position.age_ms));
         let sender = state.snapshot.users.get(&user).filter(|_| alert.is_open());
         let channels = sender.into_iter().flat_map(|user| state.snapshot.iter_user_channels(user));
         Alert {
@@ -45,6 +54,13 @@ fn describe_records(state: &NodeState, records: Vec<&AlertRecord>) -> Vec<Alert>
             user_name: alert.user_name.clone(),
             site: state.get_site_name(state.find_alert_site(alert)),
             place: state.describe_alert_place(alert),
+            located_at: located_at_ms.map(convert_time),
+            position: position.zip(position_at_ms).map(|(position, time_ms)| Position {
+                age_ms: now_ms.saturating_sub(time_ms).max(0) as u64,
+                ..position.into()
+            }),
+            position_at: position_at_ms.map(convert_time),
+            escalated: alert.is_escalated,
             channels: match &record.channels {
                 Some(stored) => stored.names.clone(),
                 None => channels.map(|channel| channel.name.to_string()).collect(),
@@ -82,6 +98,18 @@ async fn list_alerts(caller: Caller, Query(query): Query<AlertQuery>) -> JsonRes
     Ok(Json(collect_alerts(&state, query.since)))
 }
 
+/// List each site's escalation timeout, which the operation `set_escalation_timeout` changes
+#[utoipa::path(get, path = "/v1/alerts/escalation-timeouts",
+    responses((status = OK, body = Vec<EscalationTimeout>)))]
+async fn list_escalation_timeouts(caller: Caller) -> JsonResult<Vec<EscalationTimeout>> {
+    let topology = &caller.read_state().await?.snapshot.topology;
+    let timeouts = topology.sites.values().map(|site| EscalationTimeout {
+        site: site.name.to_string(),
+        timeout_s: topology.get_escalation_timeout(site.id).as_secs(),
+    });
+    Ok(Json(timeouts.collect()))
+}
+
 /// Returns the alerts that an acknowledgement of `id` covers, if `caller` may make it.
 fn authorize_acknowledgement(
     caller: &Caller,
@@ -93,10 +121,11 @@ fn authorize_acknowledgement(
     let (alert, sender) = (&record.alert, UserId(record.alert.id.user));
     let home_site = state.snapshot.users.get(&sender).and_then(|user| user.site);
     let current_sites = state.soft.iter_sessions(sender).map(|session| session.site);
-    if !current_sites
-        .chain(alert.iter_sites())
-        .chain(home_site)
-        .any(|site| caller.may_change_site(site))
+    if !state.build_current_alert(record).is_escalated
+        && !current_sites
+            .chain(alert.iter_sites())
+            .chain(home_site)
+            .any(|site| caller.may_change_site(site))
     {
         let message = format!("{:?} is outside the sites of {:?}", alert.user_name, caller.actor);
         return Err(HttpError::new(ErrorCode::Forbidden, message));

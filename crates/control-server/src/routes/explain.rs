@@ -102,9 +102,13 @@ fn add_alert_channels(
         if revision != initial.as_ref().map(|initial| initial.revision) {
             initial = revision.and_then(|past| state.snapshot_cache.rebuild_snapshot(state, past));
         }
+        let timeout = snapshot.topology.get_escalation_timeout(SiteId(record.alert.site));
+        let is_escalated = state.build_current_alert(record).is_escalated
+            && elapsed.end >= elapsed.start + timeout.as_millis() as i64;
         let is_recipient = |routes: &Snapshot, user: &User| {
             user.dispatcher
-                && sites.iter().any(|site| routes.is_dispatcher_alerted(user, sender, *site))
+                && (is_escalated
+                    || sites.iter().any(|site| routes.is_dispatcher_alerted(user, sender, *site)))
                 || routes.collect_crew(sender).contains(&user.id)
         };
         audiences.entry(sender).or_default().extend(users.into_iter().filter(|id| {

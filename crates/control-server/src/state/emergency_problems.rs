@@ -8,7 +8,6 @@ use quayvox_routing::{Role, SiteId, User, UserId};
 
 use super::NodeState;
 
-const ACKNOWLEDGEMENT_TIMEOUT_MS: i64 = 30_000;
 const MAX_LISTED_NAME_COUNT: usize = 5;
 
 /// Adds at most one problem of each kind for each site.
@@ -24,21 +23,20 @@ pub(super) fn check_emergencies(state: &NodeState, problems: &mut Vec<Problem>) 
     let relays = state.get_topology().iter_nodes(Role::Relay);
     let reports = relays.filter_map(|relay| state.soft.get_relay_health(relay.id));
     let heard_senders = BTreeSet::from_iter(reports.flat_map(|health| &health.heard_alert_senders));
-    let time_ms = state.clock.get_time().as_millisecond();
     let mut senders = BTreeMap::<_, BTreeSet<_>>::new();
     for record in records {
-        let alert = &record.alert;
+        let alert = &state.build_current_alert(record);
         let site = state.find_alert_site(alert);
         let is_heard = heard_senders.contains(&alert.id.user)
             || has_listener(state, alert, site, &dispatchers);
         let kind = if !is_heard {
             Kind::EmergencyUnheard
-        } else if time_ms - record.raised_at_ms >= ACKNOWLEDGEMENT_TIMEOUT_MS {
+        } else if alert.is_escalated {
             Kind::EmergencyUnacknowledged
         } else {
             continue;
         };
-        senders.entry((kind, site)).or_default().insert(alert.user_name.as_str());
+        senders.entry((kind, site)).or_default().insert(record.alert.user_name.as_str());
     }
     for ((kind, site), names) in senders {
         let mut list = Vec::from_iter(names.iter().copied().take(MAX_LISTED_NAME_COUNT)).join(", ");
@@ -46,11 +44,8 @@ pub(super) fn check_emergencies(state: &NodeState, problems: &mut Vec<Problem>) 
             list += &format!(" and {} more", names.len() - MAX_LISTED_NAME_COUNT);
         }
         let cause = match kind {
-            Kind::EmergencyUnheard => "No headset of its dispatchers or its crew is online".into(),
-            _ => format!(
-                "No one has acknowledged it for over {} s",
-                ACKNOWLEDGEMENT_TIMEOUT_MS / 1000
-            ),
+            Kind::EmergencyUnheard => "No headset of its dispatchers or its crew is online",
+            _ => "No one has acknowledged it in time, so it has escalated to all dispatchers",
         };
         let site = state.get_site_name(site);
         problems.push(Problem::new(
@@ -75,7 +70,9 @@ fn has_listener(
     let (snapshot, sender) = (&state.snapshot, UserId(alert.id.user));
     let is_alerted = |user: &&User| {
         let mut sites = alert.iter_sites().chain([current_site]);
-        user.id != sender && sites.any(|site| snapshot.is_dispatcher_alerted(user, sender, site))
+        user.id != sender
+            && (alert.is_escalated
+                || sites.any(|site| snapshot.is_dispatcher_alerted(user, sender, site)))
     };
     dispatchers.iter().any(is_alerted)
         || snapshot

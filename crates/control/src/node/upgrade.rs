@@ -43,6 +43,11 @@ pub(super) fn use_previous_rules(request: &mut Request) {
     if let Some(Command::SetRecordingRight(right)) = &mut request.command {
         right.base_version = None;
     }
+    if let Some(Command::RecordAlerts(alerts)) = &mut request.command {
+        for record in &mut alerts.records {
+            (record.alert.location, record.alert.is_escalated) = (None, false);
+        }
+    }
 }
 
 /// Returns whether `request` has anything that the previous release does not know.
@@ -68,7 +73,7 @@ fn is_new_change(command: &ChangeCommand) -> bool {
 }
 
 fn is_new_operation(operation: &Operation) -> bool {
-    matches!(operation, Operation::SetNodeRoom(_))
+    matches!(operation, Operation::SetNodeRoom(_) | Operation::SetEscalationTimeout(_))
         || matches!(
             operation,
             Operation::AddExternalUser(_)

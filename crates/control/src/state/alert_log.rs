@@ -77,12 +77,13 @@ impl AlertRecord {
     /// Returns this record with the acknowledgement of `other`, whose time of the press may be late.
     pub(crate) fn add_acknowledgement(&self, other: &Self) -> Self {
         let time_ms = other.get_acknowledgement_time_ms().unwrap_or_default();
-        let alert = Alert {
+        let mut alert = Alert {
             acknowledged_by: other.alert.acknowledged_by.clone(),
             response_time_ms: (time_ms - self.raised_at_ms).max(0) as u64,
             is_logged: other.alert.is_logged,
             ..self.alert.clone()
         };
+        alert.merge_details(&other.alert);
         Self { alert, ..self.clone() }
     }
 
@@ -202,7 +203,9 @@ impl AlertLog {
         }
         match merged.alert.acknowledged_by.clone().zip(merged.get_acknowledgement_time_ms()) {
             Some((actor, time_ms)) => {
-                let summary = format!("acknowledge emergency {id} of {:?}", merged.alert.user_name);
+                let suffix = if merged.alert.is_escalated { ", which had escalated" } else { "" };
+                let summary =
+                    format!("acknowledge emergency {id} of {:?}{suffix}", merged.alert.user_name);
                 events.push(AlertEvent { actor, time_ms, summary });
                 self.open_ids.remove(&id);
                 self.closed_ids.insert((time_ms, id));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quayvox_protocol::access::{
-    Alert, AlertId, AlertProgress, HeadsetMessage, HeldAlert, STALE_ALERT_AGE_MS,
+    Alert, AlertId, AlertProgress, HeadsetMessage, HeldAlert, Location, STALE_ALERT_AGE_MS,
     compute_open_alert_limit,
 };
 use quayvox_protocol::time::LocalTime;
@@ -31,6 +31,9 @@ pub(crate) struct StoredAlert {
     alert: Alert,
     #[prost(bool, tag = "2")]
     is_acknowledging: bool,
+    /// The opposite of `Entry::has_local_press`.
+    #[prost(bool, tag = "240")]
+    is_received: bool,
 }
 
 struct Entry {
@@ -41,6 +44,8 @@ struct Entry {
     is_acknowledging: bool,
     /// It was raised on this headset, whose holder may have changed since.
     is_own: bool,
+    /// Like `is_own`, which a restart sets for each stored alert.
+    has_local_press: bool,
     arrived_at: LocalTime,
     offer_at: LocalTime,
     offer_interval: Duration,
@@ -53,6 +58,7 @@ impl Entry {
             is_confirmed: false,
             is_acknowledging: false,
             is_own: false,
+            has_local_press: false,
             arrived_at: now,
             offer_at,
             offer_interval: MIN_OFFER_INTERVAL,
@@ -97,11 +103,13 @@ pub(crate) struct Emergencies {
 
 impl Emergencies {
     pub fn new(now: LocalTime, user: UserId, stored: &[StoredAlert]) -> Self {
-        let entries = stored.iter().cloned().map(|StoredAlert { mut alert, is_acknowledging }| {
+        let entries = stored.iter().cloned().map(|stored| {
+            let StoredAlert { mut alert, is_acknowledging, is_received } = stored;
             // The time for which the headset was off is unknown.
             alert.is_age_measured &= alert.age_ms >= STALE_ALERT_AGE_MS;
             alert.age_ms = alert.age_ms.max(STALE_ALERT_AGE_MS);
-            (alert.id, Entry { is_acknowledging, is_own: true, ..Entry::new(now, alert, now) })
+            let (id, entry) = (alert.id, Entry::new(now, alert, now));
+            (id, Entry { is_acknowledging, is_own: true, has_local_press: !is_received, ..entry })
         });
         Self {
             user,
@@ -133,6 +141,7 @@ impl Emergencies {
                 entries.filter(|entry| entry.is_stored(self.user)).map(|entry| StoredAlert {
                     alert: entry.alert.build_message(now),
                     is_acknowledging: entry.is_acknowledging,
+                    is_received: !entry.has_local_press,
                 });
             stored.collect()
         })
@@ -167,6 +176,12 @@ impl Emergencies {
         let is_unheard = !has_listeners && self.has_open_alert(self.user);
         self.unheard_since = is_unheard.then(|| self.unheard_since.unwrap_or(now));
         self.unheard_since.is_some_and(|time| now - time >= UNHEARD_TIMEOUT)
+    }
+
+    /// Returns whether an open alert of `sender` has escalated.
+    pub fn has_escalated_alert(&self, sender: UserId) -> bool {
+        let mut confirmed = self.iter_entries(sender).filter(|entry| entry.is_confirmed);
+        confirmed.any(|entry| entry.alert.is_open() && entry.alert.is_escalated)
     }
 
     /// Returns when this headset got the latest open alert of `sender`.
@@ -287,7 +302,10 @@ impl Emergencies {
                 ..Alert::default()
             };
             let offer_at = if self.count_own_open() == 0 { now } else { self.next_press_at };
-            self.entries.insert(id, Entry { is_own: true, ..Entry::new(now, alert, offer_at) });
+            self.entries.insert(
+                id,
+                Entry { is_own: true, has_local_press: true, ..Entry::new(now, alert, offer_at) },
+            );
             self.offer_queue.insert((offer_at, id));
             self.local_ids.insert(id);
             (self.deferred_id, self.next_offer_at) = (Some(id), Some(now));
@@ -366,10 +384,12 @@ impl Emergencies {
         self.next_offer_at
     }
 
-    /// Passes each due offer to `broadcast_message`.
+    /// Passes each due offer to `broadcast_message`. Only that of an open alert which the user raised on
+    /// this headset gets `location`.
     pub fn handle_timeout(
         &mut self,
         now: LocalTime,
+        location: Option<Location>,
         mut broadcast_message: impl FnMut(HeadsetMessage),
     ) {
         if self.next_offer_at.is_none_or(|time| time > now) {
@@ -393,7 +413,11 @@ impl Emergencies {
                 }
                 (self.deferred_id, self.next_press_at) = (None, now + MIN_PRESS_INTERVAL);
             }
-            broadcast_message(HeadsetMessage::OfferAlert(entry.alert.build_message(now)));
+            let mut offer = entry.alert.build_message(now);
+            let is_located = entry.has_local_press && id.user == self.user.0 && offer.is_open();
+            offer.location = (location.filter(|_| is_located))
+                .map(|location| Location { alert_age_ms: offer.age_ms, ..location });
+            broadcast_message(HeadsetMessage::OfferAlert(offer));
             if entry.is_acknowledging {
                 broadcast_message(HeadsetMessage::AcknowledgeAlert(id));
             }
@@ -442,7 +466,7 @@ mod tests {
 
     fn take_offered_nonces(table: &mut Emergencies, millis: u64) -> Vec<u64> {
         let mut nonces = Vec::new();
-        table.handle_timeout(get_time(millis), |message| {
+        table.handle_timeout(get_time(millis), None, |message| {
             if let HeadsetMessage::OfferAlert(alert) = message {
                 nonces.push(alert.id.nonce);
             }
@@ -459,6 +483,31 @@ mod tests {
         }
         table.merge_alert(get_time(1500), &build_closed_alert(0));
         assert_eq!(take_offered_nonces(&mut table, 2000), [1]);
+    }
+
+    #[test]
+    fn only_an_open_alert_of_a_local_press_has_the_location_even_after_a_restart() {
+        let mut table = Emergencies::new(get_time(0), USER, &[]);
+        for nonce in [1, 2] {
+            table.raise_alert(get_time(2000 * nonce), nonce, SiteId(0), &[]);
+            take_offered_nonces(&mut table, 2000 * nonce);
+        }
+        let acknowledged = build_alert(1).into_acknowledged("dora");
+        let of_other_user = Alert { id: AlertId { user: 2, nonce: 4 }, ..Alert::default() };
+        // The user has raised alert 3 on another headset.
+        for alert in [acknowledged, build_alert(3), of_other_user] {
+            table.merge_alert(get_time(4000), &alert);
+        }
+        let stored = table.poll_write(get_time(4000)).unwrap();
+        for mut table in [table, Emergencies::new(get_time(4000), USER, &stored)] {
+            let mut nonces = Vec::new();
+            table.handle_timeout(get_time(20_000), Some(Location::default()), |message| {
+                if let HeadsetMessage::OfferAlert(alert) = message {
+                    nonces.extend(alert.location.map(|_| alert.id.nonce));
+                }
+            });
+            assert_eq!(nonces, [2]);
+        }
     }
 
     #[test]

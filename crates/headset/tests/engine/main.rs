@@ -8,6 +8,7 @@ mod dormant;
 mod duplicates;
 mod duty;
 mod emergency_voice;
+mod escalation;
 mod failover;
 mod faulty_talker;
 mod known_issues;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use quayvox_routing::SiteId;
+use quayvox_routing::{SiteId, Topology};
 
+use super::Location;
 use crate::datagram::MAX_CLOCK_DRIFT_PPM;
 use crate::time::LocalTime;
 
@@ -101,6 +102,14 @@ pub struct Alert {
     #[prost(uint32, repeated, tag = "24")]
     #[serde(skip)]
     pub sender_channels: Vec<u32>,
+    /// The sender's latest report. Relays send it to no headset.
+    #[prost(message, optional, tag = "240")]
+    #[serde(skip)]
+    pub location: Option<Location>,
+    /// It has been open for its site's escalation timeout, so the dispatchers of all sites get it.
+    #[prost(bool, tag = "241")]
+    #[serde(skip)]
+    pub is_escalated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,6 +135,18 @@ impl Alert {
         let is_new = self.iter_sites().all(|known| known != site);
         self.later_sites.extend(is_new.then_some(site.0));
         is_new
+    }
+
+    /// Returns whether an open alert of this age escalates.
+    pub fn is_escalation_due(&self, topology: &Topology) -> bool {
+        let timeout = topology.get_escalation_timeout(SiteId(self.site));
+        self.is_open() && Duration::from_millis(self.age_ms) >= timeout
+    }
+
+    /// Merges the fields that change independently of the progress.
+    pub fn merge_details(&mut self, other: &Self) {
+        self.location = Location::merge(self.location, other.location);
+        self.is_escalated |= other.is_escalated;
     }
 
     pub fn get_progress(&self) -> AlertProgress {
@@ -205,6 +226,14 @@ impl HeldAlert {
         sites.into_iter().filter(|site| self.alert.add_site(*site)).count() > 0
     }
 
+    pub fn merge_location(&mut self, location: Option<Location>) {
+        self.alert.location = Location::merge(self.alert.location, location);
+    }
+
+    pub fn escalate(&mut self) {
+        self.alert.is_escalated = true;
+    }
+
     /// Keeps the greatest measured ages of the press and the acknowledgement. Returns whether that
     /// corrects the held ones.
     pub fn merge_age(&mut self, now: LocalTime, other: &Alert) -> bool {
@@ -231,6 +260,8 @@ impl HeldAlert {
     /// Returns whether `other` advanced the progress.
     pub fn merge_alert(&mut self, now: LocalTime, mut other: Alert) -> bool {
         self.merge_age(now, &other);
+        self.alert.merge_details(&other);
+        other.merge_details(&self.alert);
         let has_advanced = other.get_progress() > self.get_progress();
         if has_advanced {
             let held = self.build_message(now);

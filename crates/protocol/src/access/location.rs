@@ -76,9 +76,60 @@ impl Position {
     }
 }
 
+/// Where the sender of an alert was at one time.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Location {
+    /// The alert's age at this report, by the sender's clock. Unlike an age of its own, it orders the
+    /// copies whatever their delay, and follows each correction of the time of the press.
+    #[prost(uint64, tag = "1")]
+    pub alert_age_ms: u64,
+    /// See `AccessPoint::bssid`.
+    #[prost(uint64, optional, tag = "2")]
+    pub bssid: Option<u64>,
+    /// Its age is that at this report.
+    #[prost(message, optional, tag = "3")]
+    pub position: Option<Position>,
+}
+
+impl Location {
+    /// Returns the later report. If that has no position, as after a restart, it gets the earlier one's.
+    pub fn merge(first: Option<Self>, second: Option<Self>) -> Option<Self> {
+        let Some((first, second)) = first.zip(second) else { return first.or(second) };
+        let (earlier, later) = if first.alert_age_ms < second.alert_age_ms {
+            (first, second)
+        } else {
+            (second, first)
+        };
+        let elapsed = Duration::from_millis(later.alert_age_ms - earlier.alert_age_ms);
+        let position =
+            later.position.or(earlier.position.map(|position| position.add_age(elapsed)));
+        Some(Self { position, ..later })
+    }
+
+    /// Returns whether the access point or the coordinates differ.
+    pub fn has_moved_from(&self, other: &Self) -> bool {
+        let get_coordinates =
+            |location: &Self| location.position.map(|fix| (fix.latitude, fix.longitude));
+        self.bssid != other.bssid || get_coordinates(self) != get_coordinates(other)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_merge_keeps_the_later_report_and_the_last_known_position() {
+        let position = Position::from_degrees(51.9, 4.1, None).ok();
+        let earlier = Some(Location { alert_age_ms: 1000, bssid: Some(1), position });
+        let later = Some(Location { alert_age_ms: 4000, bssid: Some(2), position: None });
+        let position = position.map(|position| Position { age_ms: 3000, ..position });
+        let expected = Some(Location { alert_age_ms: 4000, bssid: Some(2), position });
+        assert_eq!(Location::merge(earlier, later), expected);
+        assert_eq!(Location::merge(later, earlier), expected);
+        assert_eq!(Location::merge(expected, earlier), expected);
+        assert_eq!(Location::merge(None, earlier), earlier);
+    }
 
     #[test]
     fn keeps_seven_decimals_up_to_the_limits() {

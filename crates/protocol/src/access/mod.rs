@@ -26,7 +26,7 @@ pub use headset::{
     AccessPoint, Attach, DeviceDetails, DeviceFaults, HeadsetMessage, Instance, ListenerStatistics,
     SoftwareVersion, format_bssid,
 };
-pub use location::{InvalidPositionError, Position};
+pub use location::{InvalidPositionError, Location, Position};
 pub use member_list::{Duty, ListedHeadset, ListedMember, MemberList, Recency};
 pub use relay::{
     Attached, MemberHeadset, Reachability, RefusalReason, Refused, RelayMessage,

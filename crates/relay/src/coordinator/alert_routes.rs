@@ -11,6 +11,8 @@ use quayvox_routing::{Affected, AlertSlices, Channel, ChannelId, SiteId, Snapsho
 pub(super) struct AlertAudience {
     pub sites: BTreeSet<SiteId>,
     pub recipients: BTreeSet<UserId>,
+    /// Every dispatcher is alerted, whatever `sites` has.
+    pub is_escalated: bool,
 }
 
 /// The result of an update.
@@ -135,10 +137,11 @@ impl AlertRoutes {
     }
 
     fn build_channel(&mut self, routes: &Snapshot, sender: UserId) -> Option<Channel> {
-        let AlertAudience { sites, recipients } = self.audiences.get(&sender)?;
-        let (sites, mut members) = (sites.clone(), recipients.clone());
+        let AlertAudience { sites, recipients, is_escalated } = self.audiences.get(&sender)?;
+        let (sites, mut members, is_escalated) = (sites.clone(), recipients.clone(), *is_escalated);
         let alerted = self.iter_dispatchers(routes).filter(|user| {
-            sites.iter().any(|site| routes.is_dispatcher_alerted(user, sender, *site))
+            is_escalated
+                || sites.iter().any(|site| routes.is_dispatcher_alerted(user, sender, *site))
         });
         members.extend(alerted.map(|user| user.id));
         members.extend(routes.users.get(&sender).and_then(|device| device.holder));

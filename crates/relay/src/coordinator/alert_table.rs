@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use prost::Message;
 use quayvox_protocol::access::{
-    Alert, AlertId, AlertProgress, HeldAlert, OfferTimer, STALE_ALERT_AGE_MS,
+    Alert, AlertId, AlertProgress, HeldAlert, Location, OfferTimer, STALE_ALERT_AGE_MS,
     compute_open_alert_limit,
 };
 use quayvox_protocol::distribution::ClosedAlerts;
@@ -14,11 +14,12 @@ use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::AlertRecipients;
-use quayvox_routing::{Affected, ChannelId, Revision, SiteId, Snapshot, User, UserId};
+use quayvox_routing::{Affected, ChannelId, Revision, SiteId, Snapshot, Topology, User, UserId};
 
 use super::alert_archive::AlertArchive;
 use super::alert_downtime::{AGE_TOLERANCE_MS, Downtime};
 use super::alert_invalidation::Invalidation;
+use super::alert_location::{LocationReport, MAX_LOCATION_REPORT_COUNT};
 use super::alert_records::{self, StoredAlert};
 use super::alert_routes::AlertAudience;
 
@@ -63,6 +64,8 @@ struct Entry {
     notified_connections: BTreeSet<ConnectionId>,
     /// Set if the alert was loaded from the disk.
     downtime: Option<Downtime>,
+    /// Set once the sender has reported a location to this relay.
+    location_report: Option<LocationReport>,
 }
 
 impl Entry {
@@ -92,6 +95,24 @@ impl Entry {
         inputs
             .and_then(|(downtime, offset)| downtime.extend_age(&alert, offset.convert_time(now)))
             .unwrap_or(alert)
+    }
+
+    /// Returns whether the alert has escalated now. Each relay decides by itself, so that needs no
+    /// message and no control node.
+    fn escalate_if_due(
+        &mut self,
+        now: LocalTime,
+        wall_offset: Option<ClockOffset>,
+        topology: &Topology,
+    ) -> bool {
+        let is_due = !self.alert.is_escalated
+            && self.alert.is_open()
+            && self.sounds_at.is_none()
+            && self.build_estimate(now, wall_offset).is_escalation_due(topology);
+        if is_due {
+            self.alert.escalate();
+        }
+        is_due
     }
 
     fn observe_age(&mut self, now: LocalTime, other: &Alert) {
@@ -260,8 +281,13 @@ impl AlertTable {
         self.merge_sites(id, alert.iter_sites(), cause);
         let entry = self.entries.get_mut(&id)?;
         entry.observe_age(now, &alert);
+        let was_escalated = entry.alert.is_escalated;
         if entry.alert.merge_alert(now, alert) || was_open.is_none() {
             entry.changed_at = now;
+            self.unwritten_ids.insert(id);
+        }
+        if entry.alert.is_escalated != was_escalated {
+            self.pending_ids.insert(id);
             self.unwritten_ids.insert(id);
         }
         if was_open != Some(entry.alert.is_open()) {
@@ -284,6 +310,35 @@ impl AlertTable {
             entry.pending_offer = Some(OfferCause::Originated);
             self.unwritten_ids.insert(offer.id);
         }
+    }
+
+    /// `location` is the sender's own report.
+    pub fn merge_location(&mut self, now: LocalTime, id: AlertId, location: Location) {
+        if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.alert.is_open()) {
+            let report = LocationReport { location: entry.alert.location, sent_at: now };
+            entry.location_report.get_or_insert(report);
+            entry.alert.merge_location(Some(location));
+        }
+    }
+
+    /// Returns the alerts whose newer location is due for the control nodes and the disk.
+    pub fn take_location_reports(&mut self, now: LocalTime) -> Vec<Alert> {
+        let open = self.entries.iter().filter(|(_, entry)| entry.alert.is_open());
+        let mut due = Vec::from_iter(open.filter_map(|(id, entry)| {
+            let time = entry.location_report.as_ref()?.find_due_time(entry.alert.location)?;
+            (time <= now).then_some((time, *id))
+        }));
+        if due.len() > MAX_LOCATION_REPORT_COUNT {
+            due.select_nth_unstable(MAX_LOCATION_REPORT_COUNT);
+        }
+        let reports = due.into_iter().take(MAX_LOCATION_REPORT_COUNT).filter_map(|(_, id)| {
+            let entry = self.entries.get_mut(&id)?;
+            let location = entry.alert.location;
+            entry.location_report = Some(LocationReport { location, sent_at: now });
+            self.unwritten_ids.insert(id);
+            Some(entry.alert.build_message(now))
+        });
+        reports.collect()
     }
 
     /// Alerts the dispatchers of `sites` too, if the alert is open.
@@ -320,6 +375,7 @@ impl AlertTable {
             offer_timer: OfferTimer::new(now),
             notified_connections: BTreeSet::new(),
             downtime: None,
+            location_report: None,
         };
         self.entries.entry(entry.alert.id).insert_entry(entry).into_mut()
     }
@@ -375,6 +431,12 @@ impl AlertTable {
                 self.unwritten_ids.insert(*id);
                 self.stale_senders.insert(UserId(id.user));
             }
+            if routes.is_some_and(|routes| {
+                entry.escalate_if_due(now, self.wall_offset, &routes.topology)
+            }) {
+                self.pending_ids.insert(*id);
+                self.unwritten_ids.insert(*id);
+            }
             let is_closed = entry.alert.get_progress() == AlertProgress::Closed;
             if !is_closed && entry.offer_timer.get_due_time() <= now {
                 due_offers.push((entry.alert.is_logged, entry.offer_timer.get_due_time(), *id));
@@ -418,6 +480,7 @@ impl AlertTable {
             } else if has_voice {
                 let audience = audience.get_or_insert_default();
                 audience.sites.extend(entry.alert.iter_sites());
+                audience.is_escalated |= entry.alert.is_escalated;
                 audience.recipients.extend(&entry.recipients);
             }
         }
@@ -487,7 +550,10 @@ impl AlertTable {
             }
             entry.sounds_at = None;
             let alerted = dispatchers.iter().filter(|user| {
-                alert.iter_sites().any(|site| snapshot.is_dispatcher_alerted(user, sender, site))
+                alert.is_escalated
+                    || alert
+                        .iter_sites()
+                        .any(|site| snapshot.is_dispatcher_alerted(user, sender, site))
             });
             entry.recipients.extend(alerted.map(|user| user.id));
             // The sender may have left the crew of outdated routes before the press.

@@ -30,6 +30,9 @@ impl Coordinator {
         let holder = if id.user == subject.0 { subject } else { session.user };
         let is_sender = id.user == holder.0;
         let is_dispatcher = snapshot.users.get(&holder).is_some_and(|user| user.dispatcher);
+        let location = offer.location.filter(|location| {
+            is_sender && location.position.is_none_or(|position| position.is_valid())
+        });
         if is_sender {
             self.alerts.merge_age(now, &offer);
             let sites = offer.later_sites.iter().copied().map(SiteId).chain([session.site]);
@@ -60,9 +63,13 @@ impl Coordinator {
                     .collect(),
                 is_logged: false,
                 raised_at_ms: None,
+                location,
                 ..offer
             };
             self.alerts.merge_alert(now, alert, OfferCause::Originated);
+        }
+        if let Some(location) = location {
+            self.alerts.merge_location(now, id, location);
         }
         if let Some(alert) = self.alerts.add_holder(now, id, holder, connection) {
             self.deliver_alert(connection, alert);
@@ -71,6 +78,7 @@ impl Coordinator {
     }
 
     fn deliver_alert(&mut self, connection: ConnectionId, mut alert: Alert) {
+        alert.location = None;
         let get_user = |id| self.snapshot.as_ref()?.users.get(&id);
         let session = self.sessions.by_connection.get(&connection);
         if session.and_then(|session| get_user(session.user)).is_some_and(|user| user.dispatcher) {
@@ -107,6 +115,14 @@ impl Coordinator {
             (Some(alert), Some(peer)) => self.send_to_peer(peer, TrunkMessage::Alert(alert)),
             (Some(alert), None) => self.send_to_controls(RelayToControl::Alert(alert)),
             (None, _) => self.send_pending_alerts(now),
+        }
+    }
+
+    pub(super) fn maintain_alerts(&mut self, now: LocalTime) {
+        self.alerts.run_maintenance(now, self.snapshot.as_ref());
+        self.send_pending_alerts(now);
+        for alert in self.alerts.take_location_reports(now) {
+            self.send_to_controls(RelayToControl::Alert(alert));
         }
     }
 

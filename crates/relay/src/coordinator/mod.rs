@@ -3,6 +3,7 @@
 mod alert_archive;
 mod alert_downtime;
 mod alert_invalidation;
+mod alert_location;
 mod alert_records;
 mod alert_routes;
 mod alert_sessions;
@@ -241,8 +242,7 @@ impl Coordinator {
             });
             self.recorders.run_maintenance(now, snapshot, sessions);
         }
-        self.alerts.run_maintenance(now, self.snapshot.as_ref());
-        self.send_pending_alerts(now);
+        self.maintain_alerts(now);
         self.replica.store.retry_failed_write(now);
         self.replica.start_compaction(now, &mut self.jobs);
         self.staging.handle_tick(now);

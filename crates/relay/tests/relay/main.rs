@@ -3,6 +3,7 @@
 mod alerts;
 mod capabilities;
 mod detour;
+mod escalation;
 mod failover;
 mod faulty_headset;
 mod forwarding;

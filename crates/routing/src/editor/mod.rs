@@ -65,6 +65,8 @@ pub enum OperationError {
     InvalidHost(String),
     #[error("room must have 1 to {MAX_NAME_LENGTH} visible characters, got {0:?}")]
     InvalidRoom(String),
+    #[error("timeout_s must be in 1..={max}, got {0}", max = crate::MAX_ESCALATION_TIMEOUT_S)]
+    InvalidEscalationTimeout(u32),
     #[error("phase {0:?} does not follow the present phase of the CA's rotation")]
     UnexpectedPhase(crate::RotationPhase),
     #[error(
@@ -137,6 +139,7 @@ impl Snapshot {
         match operation {
             Operation::AddSite(operation) => self.add_site(&operation.name),
             Operation::UpdateSite(operation) => self.update_site(operation),
+            Operation::SetEscalationTimeout(operation) => self.set_escalation_timeout(operation),
             Operation::RemoveSite(operation) => self.remove_site(&operation.site),
             Operation::AddNode(operation) => self.add_node(operation),
             Operation::UpdateNode(operation) => self.update_node(operation),

@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use super::*;
 use crate::active_relays::compute_active_relay_count;
 use crate::operation::{
-    AddNode, RotateAuthority, SetNodeHost, SetNodeRoom, UpdateNode, UpdateSite,
+    AddNode, RotateAuthority, SetEscalationTimeout, SetNodeHost, SetNodeRoom, UpdateNode,
+    UpdateSite,
 };
 
 /// Sizing visits every user, so additions and removals cause it once per this many users.
@@ -57,6 +58,19 @@ impl Snapshot {
         let mut site = self.topology.sites[&self.resolve_site(&operation.site)?].clone();
         site.has_fixed_relay_count = operation.active_relays > 0;
         site.active_relay_count = site.has_fixed_relay_count.then_some(operation.active_relays);
+        self.edit_topology().sites.insert(site.id, site);
+        Ok(())
+    }
+
+    pub(super) fn set_escalation_timeout(
+        &mut self,
+        operation: &SetEscalationTimeout,
+    ) -> EditResult {
+        if !(1..=crate::MAX_ESCALATION_TIMEOUT_S).contains(&operation.timeout_s) {
+            return Err(OperationError::InvalidEscalationTimeout(operation.timeout_s));
+        }
+        let mut site = self.topology.sites[&self.resolve_site(&operation.site)?].clone();
+        site.escalation_timeout_s = Some(operation.timeout_s);
         self.edit_topology().sites.insert(site.id, site);
         Ok(())
     }

@@ -32,6 +32,8 @@ struct SiteRecord {
     has_fixed_relay_count: bool,
     #[prost(bool, tag = 5)]
     is_partial: bool,
+    #[prost(uint32, optional, tag = 240)]
+    escalation_timeout_s: Option<u32>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -74,6 +76,7 @@ impl From<&Topology> for TopologyRecord {
             active_relay_count: site.active_relay_count,
             has_fixed_relay_count: site.has_fixed_relay_count,
             is_partial: site.is_partial,
+            escalation_timeout_s: site.escalation_timeout_s,
         });
         let nodes = topology.nodes.values().map(|node| NodeRecord {
             id: node.id.0,
@@ -110,6 +113,7 @@ impl TryFrom<TopologyRecord> for Topology {
                 active_relay_count: record.active_relay_count,
                 has_fixed_relay_count: record.has_fixed_relay_count,
                 is_partial: record.is_partial,
+                escalation_timeout_s: record.escalation_timeout_s,
             };
             topology.sites.insert(site.id, site);
         }

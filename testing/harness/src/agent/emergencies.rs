@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use quayvox_headset::Headset;
+use quayvox_headset::{Headset, Position};
 use quayvox_protocol::access::{Alert, AlertId};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::UserId;
@@ -89,6 +89,9 @@ impl EmergencyActions {
     ) {
         if let Some(time) = self.press_times.pop_front() {
             record.presses.push(time);
+            // The coordinates take airtime, and differ at each press.
+            let position = Position::from_degrees(52.0, time.0 as f64 * 1e-7 % 180.0, Some(5.0));
+            headset.set_position(now, position.expect("the coordinates are in range"));
             headset.raise_emergency(now);
         } else if let Some((time, id)) = self.responses.first().copied() {
             self.remove_alert(id);

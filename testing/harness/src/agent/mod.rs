@@ -226,6 +226,9 @@ impl Agent {
         while let Some(event) = headset.poll_event() {
             if let quayvox_headset::Event::Alert(alert) = &event {
                 self.emergencies.handle_alert(time, alert, &mut self.recorder.record.emergencies);
+            } else if let quayvox_headset::Event::AlertEscalated(alert) = &event {
+                let event = crate::history::AlertEvent::new(time, alert.id);
+                self.recorder.record.emergencies.escalations.push(event);
             } else if let quayvox_headset::Event::BurstStarted { .. } = &event {
                 self.microphone.follow_emergency(time, headset);
             } else if let quayvox_headset::Event::TopologyChanged(topology) = &event {

@@ -15,6 +15,9 @@ pub struct EmergencyRecord {
     pub acknowledgements: Vec<AlertEvent>,
     /// The headset reported the alert as acknowledged.
     pub ends: Vec<AlertEvent>,
+    /// The headset reported the alert as escalated.
+    #[serde(default)]
+    pub escalations: Vec<AlertEvent>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

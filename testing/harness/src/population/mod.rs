@@ -29,6 +29,7 @@ pub struct Population {
     /// 0 lets the product choose.
     #[serde(default)]
     pub active_relays_per_site: u32,
+    pub escalation_timeout_s: u32,
     /// The first `online_count` users are online.
     pub users: Vec<UserSpec>,
     pub online_count: usize,
@@ -101,6 +102,7 @@ impl Population {
             site_names: (0..site_count).map(|site| format!("site-{site}")).collect(),
             nodes: build_nodes(scenario),
             active_relays_per_site: scenario.cluster.active_relays_per_site,
+            escalation_timeout_s: scenario.cluster.escalation_timeout_s,
             users: (1..)
                 .zip(user_sites)
                 .map(|(id, site)| UserSpec {

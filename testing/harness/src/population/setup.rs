@@ -1,7 +1,9 @@
 //! The routing changes that create a population.
 
-use quayvox_routing::operation::{AddChannel, AddHeadset, AddUser, SetNodeRoom, UpdateSite};
-use quayvox_routing::{Change, ChannelId, Operation, UserId};
+use quayvox_routing::operation::{
+    AddChannel, AddHeadset, AddUser, SetEscalationTimeout, SetNodeRoom, UpdateSite,
+};
+use quayvox_routing::{Change, ChannelId, DEFAULT_ESCALATION_TIMEOUT_S, Operation, UserId};
 
 use super::{HEADSET_IDS, Population};
 
@@ -21,6 +23,10 @@ impl Population {
         let active_relays = self.active_relays_per_site;
         for site in self.site_names.iter().filter(|_| active_relays > 0) {
             operations.push(UpdateSite { site: site.clone(), active_relays }.into());
+        }
+        let timeout_s = self.escalation_timeout_s;
+        for site in self.site_names.iter().filter(|_| timeout_s != DEFAULT_ESCALATION_TIMEOUT_S) {
+            operations.push(SetEscalationTimeout { site: site.clone(), timeout_s }.into());
         }
         operations.extend(self.nodes.iter().filter_map(|node| {
             Some(Operation::from(SetNodeRoom { node: node.name.clone(), room: node.room.clone()? }))

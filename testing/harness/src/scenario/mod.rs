@@ -2,6 +2,7 @@
 
 mod crowded_cell;
 mod devices;
+mod escalation;
 mod event;
 mod generator;
 mod mass_emergency;
@@ -86,6 +87,9 @@ pub struct ClusterConfig {
     /// In the simulator, each server's CPU as a share of one core; 0 is unlimited.
     #[serde(default)]
     pub cpu_percent: f64,
+    /// Of each site.
+    #[serde(default = "get_default_escalation_timeout_s")]
+    pub escalation_timeout_s: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +117,10 @@ pub struct PopulationConfig {
     /// An emergency opens its sender's microphone.
     #[serde(default)]
     pub emergency_voice: bool,
+}
+
+fn get_default_escalation_timeout_s() -> u32 {
+    quayvox_routing::DEFAULT_ESCALATION_TIMEOUT_S
 }
 
 fn get_default_device_delay_ms() -> f64 {

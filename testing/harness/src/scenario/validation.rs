@@ -116,6 +116,9 @@ impl Scenario {
             self.cluster.active_relays_per_site as usize,
             0..=self.cluster.relays_per_site,
         )?;
+        let timeouts = 1..=quayvox_routing::MAX_ESCALATION_TIMEOUT_S as usize;
+        let timeout_s = self.cluster.escalation_timeout_s as usize;
+        root.check_range("cluster.escalation_timeout_s", timeout_s, timeouts)?;
         root.check_range("cluster.rooms_per_site", self.cluster.rooms_per_site, 1..=1000)?;
         root.check_range("cluster.control_nodes", self.cluster.control_nodes, 1..=9)?;
         self.validate_population()?;

@@ -76,6 +76,8 @@ pub struct Client {
     pub output_peak: f32,
     pub statistics_report_count: usize,
     pub probe_count: usize,
+    /// If set, it collects the reliable messages.
+    pub sent_messages: Option<Vec<Vec<u8>>>,
     pub events: Vec<(LocalTime, Event)>,
     /// What a restart keeps.
     pub stored_state: StoredState,
@@ -113,6 +115,7 @@ impl Client {
             output_peak: 0.0,
             statistics_report_count: 0,
             probe_count: 0,
+            sent_messages: None,
             events: Vec::new(),
         }
     }

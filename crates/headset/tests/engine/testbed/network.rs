@@ -182,6 +182,9 @@ impl Testbed {
             *message = decoded.into_bytes();
         }
         if let (Host::Client(index), TransportCommand::Send { message, .. }) = (source, &command) {
+            if let Some(messages) = &mut self.clients[index].sent_messages {
+                messages.push(message.to_vec());
+            }
             match HeadsetMessage::decode(message) {
                 Ok(HeadsetMessage::Statistics(_)) => {
                     self.clients[index].statistics_report_count += 1

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::ensure;
 use quayvox_api::Request;
 use quayvox_api::jiff::Timestamp;
-use quayvox_api::types::{Alert, AlertQuery, AlertRequest};
+use quayvox_api::types::{Alert, AlertQuery, AlertRequest, EscalationTimeout, Position};
 
 use super::Context;
 use super::output::{format_optional, format_table, format_time};
@@ -25,6 +25,9 @@ pub enum AlertCommand {
     /// Count the open alerts at each place, the oldest first
     #[command(after_help = "Example:\n  quayvox ctl alert places")]
     Places,
+    /// List each site's escalation timeout, which `site update --escalation-timeout` changes
+    #[command(after_help = "Example:\n  quayvox ctl alert timeouts")]
+    Timeouts,
     /// Acknowledge alerts, which tells their senders and stops their repetition
     #[command(after_help = "Examples:\n  quayvox ctl alert acknowledge 12-9f3c41d07be2a655\n  \
         quayvox ctl alert acknowledge --place 'north, access point 02:00:5e:10:00:01'")]
@@ -54,6 +57,15 @@ pub async fn run_command(command: AlertCommand, context: &Context) -> anyhow::Re
         AlertCommand::Places => {
             let places = summarize_places(fetch_open_alerts(context).await?);
             return context.print_value(&places, |places| format_places(places));
+        }
+        AlertCommand::Timeouts => {
+            let format_timeouts = |timeouts: &Vec<EscalationTimeout>| {
+                let rows =
+                    timeouts.iter().map(|row| [row.site.clone(), format!("{} s", row.timeout_s)]);
+                format_table(["SITE", "ESCALATES AFTER"], rows)
+            };
+            let request = Request::get("/v1/alerts/escalation-timeouts");
+            return context.print_response(request, format_timeouts).await;
         }
         AlertCommand::Acknowledge { mut ids, place } => {
             let mut request = AlertRequest::default();
@@ -121,7 +133,19 @@ fn format_alerts(alerts: &[Alert]) -> String {
         let acknowledged_by = format_optional(alert.acknowledged_by);
         let raised =
             format_time(alert.raised_at) + if alert.provisional { " or earlier" } else { "" };
-        [alert.id, raised, alert.user_name, alert.site, acknowledged_by]
+        let place = if alert.place.is_empty() { alert.site } else { alert.place };
+        let position = format_optional(alert.position.map(format_position));
+        let escalated = if alert.escalated { "yes" } else { "no" }.into();
+        [alert.id, raised, alert.user_name, place, position, escalated, acknowledged_by]
     });
-    format_table(["ID", "RAISED", "USER", "SITE", "ACKNOWLEDGED BY"], rows)
+    format_table(
+        ["ID", "RAISED", "USER", "PLACE", "POSITION", "ESCALATED", "ACKNOWLEDGED BY"],
+        rows,
+    )
+}
+
+pub(super) fn format_position(position: Position) -> String {
+    let Position { latitude, longitude, accuracy_m, age_ms } = position;
+    let accuracy = accuracy_m.map(|metres| format!(" ±{metres} m")).unwrap_or_default();
+    format!("{latitude:.5}, {longitude:.5}{accuracy}, {} s ago", age_ms / 1000)
 }

@@ -11,7 +11,7 @@ use crate::scenario::{DiskMode, NodeRole};
 use crate::time::HarnessTime;
 
 /// The time without a fault in which a press or an acknowledgement must arrive.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn check_alerts(history: &History, violations: &mut Violations) {
     let mut report =
@@ -39,10 +39,7 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
     if !has_path_since(history, cutoff) {
         return;
     }
-    let is_reachable = |headset: &&HeadsetRecord| {
-        !(has_link_alarm(headset, cutoff) && has_lost_all_routes(history))
-            && headset.power_offs.last().is_none_or(|off| off.end <= cutoff)
-    };
+    let is_reachable = |headset: &&HeadsetRecord| is_reachable_since(history, headset, cutoff);
     let dispatcher_ids: Vec<_> = history
         .population
         .users
@@ -87,6 +84,15 @@ pub fn check_alerts(history: &History, violations: &mut Violations) {
     }
 }
 
+pub(super) fn is_reachable_since(
+    history: &History,
+    headset: &HeadsetRecord,
+    time: HarnessTime,
+) -> bool {
+    !(has_link_alarm(headset, time) && has_lost_all_routes(history))
+        && headset.power_offs.last().is_none_or(|off| off.end <= time)
+}
+
 fn has_link_alarm(headset: &HeadsetRecord, after: HarnessTime) -> bool {
     headset.alarms.iter().any(|alarm| alarm.kind == AlarmKind::Link && alarm.interval.end > after)
 }
@@ -122,7 +128,7 @@ pub(super) fn is_unserved(history: &History, headset: &HeadsetRecord, time: Harn
 }
 
 /// Returns whether each fault has ended by `time`, and a relay remains.
-fn has_path_since(history: &History, time: HarnessTime) -> bool {
+pub(super) fn has_path_since(history: &History, time: HarnessTime) -> bool {
     let mut faults = history.events.iter().flat_map(|event| &event.faults);
     iter_remaining_relays(history).next().is_some()
         && faults.all(|fault| fault.interval.end <= time)

@@ -5,6 +5,7 @@ pub mod audio;
 pub mod durability;
 pub mod effect;
 pub mod emergency_voice;
+pub mod escalation;
 pub mod liveness;
 pub mod playout;
 pub mod recording;

@@ -47,6 +47,28 @@ fn an_alert_must_arrive_and_end_exactly_when_it_is_acknowledged() {
 }
 
 #[test]
+fn an_unacknowledged_alert_must_reach_every_dispatcher_and_its_sender_after_the_timeout() {
+    for (has_remote_start, escalation_frame_index, expected) in
+        [(true, Some(62), 0), (false, Some(62), 1), (true, None, 1), (true, Some(40), 1)]
+    {
+        let mut history = build_alert_history();
+        history.scenario.cluster.escalation_timeout_s = 1;
+        let population = Arc::get_mut(&mut history.population).unwrap();
+        population.users[REMOTE_LISTENER.0 as usize - 1].dispatcher = true;
+        for headset in &mut history.headsets {
+            (headset.emergencies.acknowledgements, headset.emergencies.ends) = Default::default();
+        }
+        let build_event =
+            |index| AlertEvent::new(get_time(index), AlertId { user: TALKER.0, nonce: 1 });
+        let starts = &mut history.get_headset(REMOTE_LISTENER).emergencies.starts;
+        starts.extend(has_remote_start.then(|| build_event(62)));
+        let escalations = &mut history.get_headset(TALKER).emergencies.escalations;
+        escalations.extend(escalation_frame_index.map(build_event));
+        assert_eq!(count_violations(&history), expected);
+    }
+}
+
+#[test]
 fn a_majority_must_have_logged_the_acknowledgement() {
     let mut history = build_alert_history();
     history.final_state = Some(FinalState { revision: SETUP_REVISION, users: Vec::new() });

@@ -88,6 +88,8 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [A lost microphone or earpiece is a drop-out](device-faults.md)
 - [Emergency voice](emergency-voice.md)
 - [Mass emergencies](mass-emergencies.md)
+- [An alert's location, and its escalation](alert-location-and-escalation.md)
+- [Webhooks without a majority](webhooks.md)
 - [An index and checkpoints for questions about the past](history-index.md)
 - [The talk selection](talk-selection.md)
 - [Requests from headsets, calls and the device lock](headset-requests.md)

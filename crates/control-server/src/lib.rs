@@ -20,6 +20,7 @@ mod history;
 mod http;
 mod monitor;
 mod openid;
+mod outbound_http;
 mod password_policy;
 mod people;
 mod previews;
@@ -40,6 +41,7 @@ mod sighting_exchange;
 mod snapshot_cache;
 mod soft_state;
 mod state;
+mod webhooks;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -92,6 +94,7 @@ struct Server {
     openid: Option<openid::Provider>,
     used_flows: routes::UsedFlows,
     recorders: recordings::RecorderClient,
+    webhooks: webhooks::Webhooks,
 }
 
 /// Runs a control node until SIGINT or SIGTERM. `api_hosts` are further names for its HTTPS
@@ -176,6 +179,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
         openid,
         used_flows: Default::default(),
         recorders,
+        webhooks: webhooks::Webhooks::load(&config.data_dir),
     });
     recorder_thread.spawn(server.clone())?;
     let tls = http::build_acceptor(server.clone(), config)?;
@@ -194,6 +198,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     runtime
         .spawn(sighting_exchange::fetch_periodically(server.clone(), config.credentials.clone()));
     runtime.spawn(history::fetch_periodically(server.clone(), config.credentials.clone()));
+    runtime.spawn(webhooks::run_deliveries(server.clone(), config.credentials.clone()));
     let api_task = runtime.spawn(serve_api(server, listener, tls, shutdown_flag));
     driver.run_until(|| api_task.is_finished())?;
     let result = runtime.block_on(api_task)?;

@@ -32,6 +32,7 @@ pub struct NodeState {
     pub soft: SoftState,
     pub recorders: crate::recordings::health::RecorderReports,
     pub provider_sessions: crate::openid::ProviderSessions,
+    pub webhook_problems: crate::webhooks::WebhookProblems,
     pub evidence: Evidence,
     pub clock: crate::cluster_clock::ClusterClock,
     pub unlogged_alerts: quayvox_control::UnloggedAlerts,

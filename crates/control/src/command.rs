@@ -49,7 +49,7 @@ pub struct Request {
     pub availability: Option<Availability>,
     #[prost(
         oneof = "Command",
-        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83, 110, 120, 121"
+        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83, 110, 120, 121, 240, 241"
     )]
     pub command: Option<Command>,
 }
@@ -166,6 +166,12 @@ pub enum Command {
     /// Names access points. From rules version 4.
     #[prost(message, tag = 121)]
     ImportPlaces(crate::PlaceImport),
+    /// From rules version 4.
+    #[prost(message, tag = 240)]
+    AddWebhook(crate::Webhook),
+    /// Removes the webhook with this id or URL. From rules version 4.
+    #[prost(string, tag = 241)]
+    RemoveWebhook(String),
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -14,6 +14,7 @@ mod recovery;
 mod schedule;
 mod status;
 mod voice;
+mod webhooks;
 
 pub use access::*;
 pub use board::*;
@@ -29,3 +30,4 @@ pub use recovery::*;
 pub use schedule::*;
 pub use status::*;
 pub use voice::*;
+pub use webhooks::*;

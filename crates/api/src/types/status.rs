@@ -90,7 +90,7 @@ pub enum Severity {
 pub enum ProblemKind {
     /// An emergency is open, and no headset of its dispatchers or its crew is online.
     EmergencyUnheard,
-    /// An emergency has been open for 30 s.
+    /// An emergency has been open for its site's escalation timeout.
     EmergencyUnacknowledged,
     /// No relay of the site is reachable.
     SiteUnreachable,
@@ -154,6 +154,8 @@ pub enum ProblemKind {
     ClockSkew,
     /// The answering node cannot check sessions with the OpenID provider.
     IdentityProviderFailing,
+    /// A webhook's receiver does not accept its events.
+    WebhookFailing,
     /// A scheduled change will not run until someone keeps it.
     ScheduleSuspended,
     /// Less than 90 days remain of a node's certificate, or of some headsets'.

@@ -15,6 +15,7 @@ import { createLineList, showDialog } from "../forms.js";
 import { createPlot } from "../plot.js";
 import { Poller } from "../poller.js";
 import { hasOutdatedRoutes, store, subscribeTo } from "../store.js";
+import { createAlertSettingsPanels } from "./alert_settings.js";
 
 /**
  * @typedef {object} NodeStatus
@@ -280,5 +281,10 @@ export function createClusterPage(signal) {
   }
   subscribeTo("status", renderStatus, signal);
   renderStatus();
-  return [createPanel("Summary", summary), createQualityPanel(signal), createPanel("Nodes", nodes)];
+  return [
+    createPanel("Summary", summary),
+    createQualityPanel(signal),
+    createPanel("Nodes", nodes),
+    ...createAlertSettingsPanels(signal),
+  ];
 }

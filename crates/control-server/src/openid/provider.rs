@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::groups::validate_groups;
-use super::http_client::{HttpClient, TransportError, require_encryption};
+use super::http_client::{HttpClient, TransportError};
+use crate::outbound_http::require_encryption;
 
 /// How far the provider's clock may be behind the cluster's, beyond an ID token's lifetime.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(300);

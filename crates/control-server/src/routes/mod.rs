@@ -27,6 +27,7 @@ mod sessions;
 mod uploads;
 mod user_sync;
 mod voice;
+mod webhooks;
 
 use std::sync::Arc;
 
@@ -64,7 +65,7 @@ mod prelude {
 #[openapi(
     info(title = "Quayvox", description = "Routes, presence and administration of a cluster"),
     security(("token" = [])),
-    components(schemas(ApiError))
+    components(schemas(ApiError, quayvox_api::types::WebhookEvent))
 )]
 struct ApiDocument;
 
@@ -94,6 +95,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(sessions::build_router())
         .merge(user_sync::build_router())
         .merge(voice::build_router())
+        .merge(webhooks::build_router())
         .split_for_parts();
     add_shared_definitions(&mut document);
     router

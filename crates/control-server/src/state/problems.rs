@@ -61,6 +61,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
     }
     problems.extend(crate::recordings::health::check_recorder_count(state));
     problems.extend(state.provider_sessions.find_problem());
+    problems.extend(state.webhook_problems.load().iter().cloned());
     super::certificate_problems::check_certificates(state, &mut problems);
     for schedule in
         state.schedules.records.values().filter(|schedule| schedule.is_suspended(&state.principals))

@@ -63,6 +63,7 @@ pub(super) fn needs_newest_rules(request: &Request) -> bool {
             State::decode(&restore.backup).is_ok_and(|state| state.rules_version >= RULES_VERSION)
         }
         Some(Command::PutProviderSession(_) | Command::ImportPlaces(_)) => true,
+        Some(Command::AddWebhook(_) | Command::RemoveWebhook(_)) => true,
         _ => false,
     }
 }

@@ -225,6 +225,8 @@ impl State {
             Command::KeepScheduled(id) => schedules.keep_schedule(request, id, principals)?,
             Command::SuspendScheduled(id) => schedules.suspend_schedule(id)?,
             Command::ImportPlaces(import) => self.places.import_places(import)?,
+            Command::AddWebhook(webhook) => self.webhooks.add_webhook(request, webhook)?,
+            Command::RemoveWebhook(reference) => self.webhooks.remove_webhook(reference)?,
             Command::LogAdministration(summary) => summary.clone(),
         };
         if request.has_rule(Rule::LoggedSites) {

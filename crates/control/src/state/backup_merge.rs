@@ -223,6 +223,10 @@ impl<'a> BackupMerge<'a> {
     /// Follows `keep_running_records`. A restore must not repeat a schedule that has run.
     pub fn keep_running_administration(&mut self, is_new_cluster: bool) {
         let (current, restored) = (self.current, &mut self.restored);
+        // A restore must not revive a removed receiver.
+        if !is_new_cluster || !current.webhooks.is_empty() {
+            restored.webhooks = current.webhooks.clone();
+        }
         restored.administration_log.merge_records(&current.administration_log);
         restored.enrolments.revocation_count += 1;
         if !is_new_cluster {

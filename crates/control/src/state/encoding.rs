@@ -108,6 +108,8 @@ struct StateRecord {
     provisioned_users: Vec<ProvisionedUser>,
     #[prost(message, repeated, tag = 130)]
     places: Vec<Place>,
+    #[prost(message, repeated, tag = 240)]
+    webhooks: Vec<Webhook>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -176,6 +178,7 @@ impl State {
             badges: self.badges.to_stored(),
             provisioned_users: clone_records(self.provisioned_users.records.values()),
             places: self.places.iter_places().cloned().collect(),
+            webhooks: clone_records(self.webhooks.iter_webhooks()),
             voices: self.voices.iter_records().cloned().collect(),
             schedules: clone_records(self.schedules.records.values()),
             displaced_schedules: self.displaced_schedules.clone().into_iter().collect(),
@@ -255,6 +258,7 @@ impl State {
             },
             badges: record.badges.unwrap_or_default().into(),
             places: record.places.into_iter().collect(),
+            webhooks: record.webhooks.into_iter().collect(),
             provisioned_users: record.provisioned_users.into_iter().collect(),
             voices: record.voices.into_iter().collect(),
             schedules: Schedules {

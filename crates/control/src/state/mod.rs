@@ -52,6 +52,7 @@ mod shift_tests;
 mod tests;
 mod validation;
 mod voices;
+mod webhooks;
 
 use std::sync::Arc;
 
@@ -85,6 +86,7 @@ pub(crate) use replay::{RULES_VERSION, Rule};
 pub use schedules::Schedules;
 pub use sessions::SignInSessions;
 pub use voices::{VoiceRecord, get_browser_user_name};
+pub use webhooks::{Webhook, Webhooks};
 
 /// Immutable for its readers, and cloned in constant time.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -97,6 +99,7 @@ pub struct State {
     pub badges: Badges,
     pub provisioned_users: ProvisionedUsers,
     pub places: Places,
+    pub webhooks: Webhooks,
     voices: voices::Voices,
     pub schedules: Schedules,
     /// The due time, by id, of each pending schedule that a restore removed and nobody cancelled.

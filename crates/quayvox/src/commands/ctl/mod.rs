@@ -23,6 +23,7 @@ mod sites;
 mod status;
 mod user_sync;
 mod users;
+mod webhooks;
 
 use std::process::ExitCode;
 
@@ -98,6 +99,9 @@ enum Command {
     /// Name access points
     #[command(subcommand, after_help = "Example:\n  quayvox ctl place import access-points.csv")]
     Place(places::PlaceCommand),
+    /// Post emergencies, evacuations and problems to other systems
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl webhook list")]
+    Webhook(webhooks::WebhookCommand),
     /// Manage sites
     #[command(subcommand, after_help = "Example:\n  quayvox ctl site add North")]
     Site(sites::SiteCommand),
@@ -186,6 +190,7 @@ async fn dispatch_command(
         Command::Schedule(command) => schedules::run_command(command, &context?).await,
         Command::Roster(command) => rosters::run_command(command, &context?).await,
         Command::Recording(command) => recordings::run_command(command, &context?).await,
+        Command::Webhook(command) => webhooks::run_command(command, &context?).await,
         Command::Place(command) => places::run_command(command, &context?).await,
         Command::Site(command) => sites::run_command(command, &context?).await,
         Command::Node(command) => nodes::run_command(command, context, is_json).await,

@@ -8,7 +8,7 @@ static VOICE_MODULE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/engine_bg
 
 /// `connect-src` admits the other control nodes. A policy can name neither an IPv6 address nor a
 /// node that is added after the page has loaded.
-pub const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; connect-src https:; \
+pub const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; connect-src https:; img-src 'self' data:; \
     script-src 'self' 'wasm-unsafe-eval'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 pub struct Asset {

@@ -4,9 +4,11 @@ import { createEmergencyRow, groupEmergencies, MAX_UNGROUPED_COUNT } from "./ale
 import { listEmergencies } from "./alerts.js";
 import { describeRisk, dismissCrew, listMembersAtRisk } from "./board/risk.js";
 import { createBadge, createButton, createElement, createRow, formatShortTime, formatCount } from "./dom.js";
+import { getEvacuationTitle } from "./evacuation/roll_call_stream.js";
 import { dialogEvents } from "./forms.js";
 import { createValueRow, LiveList } from "./live_list.js";
 import { showOnBoard } from "./pages/board.js";
+import { showEvacuationPage } from "./pages/evacuation.js";
 import { describeScheduleProblem } from "./schedules.js";
 import { countOnlineMembers, store, subscribeTo } from "./store.js";
 
@@ -18,7 +20,7 @@ const OMITTED_PROBLEMS = new Set(["changes_refused", "site_unreachable", "schedu
 
 /** @typedef {import("./store.js").User} User */
 /** @typedef {import("./alert_groups.js").EmergencyRow} EmergencyRow */
-/** @typedef {{key: string, tone: string, text: string, href?: string, channelName?: string, lines?: string[], lostChannelId?: number}} Notice */
+/** @typedef {{key: string, tone: string, text: string, href?: string, channelName?: string, lines?: string[], lostChannelId?: number, site?: string}} Notice */
 
 /** @type {(user: User) => number} */
 const getFaultTime = (user) => store.faultTimes.get(user.id) ?? 0;
@@ -59,6 +61,16 @@ function listCrewNotices() {
 }
 
 /** @returns {Notice[]} */
+const listEvacuationNotices = () =>
+  store.evacuations.map((evacuation) => ({
+    key: `evacuation ${evacuation.id}`,
+    tone: evacuation.drill ? "warning" : "danger",
+    text: getEvacuationTitle(evacuation),
+    lines: [`Started by ${evacuation.started_by} at ${formatShortTime(Date.parse(evacuation.started_at))}`],
+    site: evacuation.site,
+  }));
+
+/** @returns {Notice[]} */
 const listScheduleNotices = () =>
   store.schedules.toReversed().flatMap((schedule) => {
     const text = describeScheduleProblem(schedule);
@@ -85,11 +97,15 @@ const truncateNotices = (notices, noun) => {
 };
 
 /** @type {(notice: Notice, row: HTMLElement) => import("./dom.js").Child[]} */
-const createNoticeContent = ({ tone, text, href, channelName = "", lines = [], lostChannelId = 0 }, row) => {
+const createNoticeContent = (
+  { tone, text, href, channelName = "", lines = [], lostChannelId = 0, site },
+  row,
+) => {
+  const showSubject = () => (site ? showEvacuationPage(site) : showOnBoard(channelName));
   const lostChannel = store.channels.get(lostChannelId);
   row.className = `banner ${tone}`;
   return [
-    href ? createElement("a", { href }, text) : createButton(text, () => showOnBoard(channelName), "link"),
+    href ? createElement("a", { href }, text) : createButton(text, showSubject, "link"),
     ...lines.map((line) => createElement("p", {}, line)),
     lostChannel &&
       createRow(
@@ -132,7 +148,7 @@ export function createAttentionPane(connectionBanner, signal) {
       "isOpen" in item
         ? createEmergencyRow(item)
         : /** @type {any} */ (createValueRow(createElement("div", {}), createNoticeContent)),
-    isUrgent: (item) => "isOpen" in item && item.isOpen,
+    isUrgent: (item) => ("isOpen" in item ? item.isOpen : !!item.site),
   });
   // The counts stay in view when the rows overflow the pane.
   const heading = createValueRow(createElement("div", "pane-heading"), (/** @type {string[][]} */ badges) => [
@@ -156,8 +172,10 @@ export function createAttentionPane(connectionBanner, signal) {
     const emergencies = listEmergencies();
     const open = emergencies.filter(({ isOpen }) => isOpen);
     const rows = groupEmergencies(emergencies);
+    const evacuations = listEvacuationNotices();
     list.renderItems([
       ...rows.filter(({ isOpen }) => isOpen),
+      ...evacuations,
       ...crews.slice(0, MAX_LINK_COUNT),
       ...links,
       ...crews.slice(MAX_LINK_COUNT),
@@ -169,6 +187,7 @@ export function createAttentionPane(connectionBanner, signal) {
     document.body.classList.toggle("emergency", openCount > 0);
     const groups = {
       alert: open.map(() => ({ tone: "danger" })),
+      evacuation: evacuations,
       crew: crews,
       roster: schedules,
       problem: problems,
@@ -182,6 +201,7 @@ export function createAttentionPane(connectionBanner, signal) {
   // The status comes once a second, which also picks up changes of presence and routes.
   subscribeTo("status", renderNotices, signal);
   subscribeTo("alerts", renderNotices, signal);
+  subscribeTo("evacuations", renderNotices, signal);
   subscribeTo("schedules", renderNotices, signal);
   renderNotices();
   showEmergenciesInDialogs(signal);

@@ -3,6 +3,7 @@
 import { MAX_UNGROUPED_COUNT } from "./alert_groups.js";
 import { moveSession } from "./api.js";
 import { createButton, createElement, createRow } from "./dom.js";
+import { getEvacuationTitle } from "./evacuation/roll_call_stream.js";
 import { createValueRow } from "./live_list.js";
 import { hasOutdatedRoutes, listOpenAlerts, store, subscribeTo } from "./store.js";
 import { listUsableControlNodes } from "./stream.js";
@@ -58,7 +59,8 @@ export function createConnectionState(signal) {
   function renderState() {
     const [label, kind, text] = describeConnection();
     const names = [...new Set(listOpenAlerts().map((alert) => alert.user_name))];
-    const warning = findAlarm()?.title ?? (text && label);
+    const warning =
+      findAlarm()?.title ?? (text ? label : store.evacuations.map(getEvacuationTitle).join(", "));
     const senders = names.length > MAX_UNGROUPED_COUNT ? `${names.length} people` : names.join(", ");
     document.title = names.length ? `EMERGENCY: ${senders}` : `${warning && `${warning}: `}Quayvox`;
     const title = `Control node: ${store.status?.node ?? "none"}`;

@@ -24,6 +24,7 @@ import { createAuditPage } from "./pages/audit.js";
 import { createBoardPage } from "./pages/board.js";
 import { createClusterPage } from "./pages/cluster.js";
 import { createDevicePage } from "./pages/devices.js";
+import { createEvacuationPage } from "./pages/evacuation.js";
 import { createHistoryPage } from "./pages/history.js";
 import { createIncidentPage } from "./pages/incidents.js";
 import { createPeoplePage } from "./pages/people.js";
@@ -40,6 +41,7 @@ import { createVoiceBar, createVoicePage } from "./voice/panel.js";
 const PAGES = {
   Board: createBoardPage,
   Voice: createVoicePage,
+  Evacuation: createEvacuationPage,
   Rosters: createRosterPage,
   People: createPeoplePage,
   Devices: createDevicePage,

@@ -30,6 +30,8 @@ export const store = {
   /** By browser user: the last known talk channel. */
   browserChannels: /** @type {Map<number, number>} */ (new Map()),
   alerts: /** @type {import("./alerts.js").Alert[]} */ ([]),
+  /** The active ones. */
+  evacuations: /** @type {import("./evacuation/roll_call_stream.js").Evacuation[]} */ ([]),
   schedules: /** @type {import("./schedules.js").Schedule[]} */ ([]),
   status: /** @type {import("./pages/cluster.js").ClusterStatus | null} */ (null),
 };
@@ -50,7 +52,7 @@ export const unassigned = /** @type {Channel} */ ({
 
 const updates = new EventTarget();
 
-/** @typedef {"routes" | "presence" | "alerts" | "status" | "schedules" | "lineage"} Topic */
+/** @typedef {"routes" | "presence" | "alerts" | "evacuations" | "status" | "schedules" | "lineage"} Topic */
 
 /** @type {(topic: Topic, listener: () => void, signal?: AbortSignal) => void} */
 export const subscribeTo = (topic, listener, signal) => updates.addEventListener(topic, listener, { signal });
@@ -68,7 +70,7 @@ export const foldCase = (text) => text.trim().normalize().toLowerCase();
  * Returns the spellings that find `name`, one per line: søren, soeren and soren.
  * @param {string} name
  */
-function toSearchText(name) {
+export function toSearchText(name) {
   if (/^[\n -~]*$/.test(name)) return name.toLowerCase();
   const text = foldCase(name);
   const unaccented = text.normalize("NFD").replace(/\p{M}/gu, "").replaceAll("ø", "o").replaceAll("æ", "ae");
@@ -193,6 +195,7 @@ export function applyMessage(message) {
     listChannels(user).forEach((channel) => channel.members.add(user));
   }
   if (isFirst || message.browser_channels) store.browserChannels = new Map(message.browser_channels);
+  if (isFirst || message.evacuations) store.evacuations = message.evacuations ?? [];
   if (message.lost_users) store.lostUsers = new Set(message.lost_users);
   for (const id of message.removed_users ?? []) removeUser(id);
   for (const id of message.removed_channels ?? []) store.channels.delete(id);
@@ -216,5 +219,6 @@ export function applyMessage(message) {
   if (hasRouteChange) publishUpdate("routes");
   if (message.presence || message.offline_users || message.browser_channels) publishUpdate("presence");
   if (isFirst || message.alerts || message.changed_alerts || message.removed_alerts) publishUpdate("alerts");
+  if (isFirst || message.evacuations) publishUpdate("evacuations");
   if (isFirst || message.status) publishUpdate("status");
 }

@@ -82,6 +82,21 @@ function findBetterOrigin(limitations) {
 }
 
 /**
+ * Yields, for each chunk of `response`, the lines that it completes.
+ * @param {Response} response
+ */
+export async function* readLines(response) {
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  let partialLine = "";
+  for (let chunk; (chunk = (await reader?.read())?.value);) {
+    const lines = chunk.split("\n");
+    lines[0] = partialLine + lines[0];
+    partialLine = lines.pop() ?? "";
+    yield lines;
+  }
+}
+
+/**
  * Resolves when the stream ends, to the origin of a better node if that was the cause.
  * @param {string} origin
  */
@@ -104,13 +119,8 @@ async function readStream(origin) {
       signal: controller.signal,
     });
     server.origin = origin;
-    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-    let partialLine = "";
-    for (let chunk; (chunk = (await reader?.read())?.value);) {
+    for await (const lines of readLines(response)) {
       cancelWatchdog();
-      const lines = chunk.split("\n");
-      lines[0] = partialLine + lines[0];
-      partialLine = lines.pop() ?? "";
       const wasLive = store.isLive;
       lines.forEach((line) => applyMessage(JSON.parse(line)));
       if (store.isLive && !wasLive) probeOtherNodes();

@@ -77,6 +77,7 @@ struct Contents {
     browser_channels: Vec<(UserId, ChannelId)>,
     /// `None` before the first frame.
     alerts: Option<Vec<Alert>>,
+    evacuations: Vec<quayvox_api::types::Evacuation>,
 }
 
 impl Contents {
@@ -86,7 +87,8 @@ impl Contents {
             Vec::from_iter(state.snapshot.iter_browser_users().filter_map(|user| {
                 Some((user.id, state.soft.sightings.find_sighting(user.id)?.selected_channel?))
             }));
-        Self { snapshot: state.snapshot.clone(), soft, browser_channels, alerts }
+        let evacuations = state.list_evacuations(true);
+        Self { snapshot: state.snapshot.clone(), soft, browser_channels, alerts, evacuations }
     }
 
     fn build_message(&self, previous: &Self) -> BoardMessage {
@@ -98,6 +100,8 @@ impl Contents {
             sites: affected.topology.then(|| sites.collect()),
             browser_channels: (self.browser_channels != previous.browser_channels)
                 .then(|| self.browser_channels.clone()),
+            evacuations: (self.evacuations != previous.evacuations)
+                .then(|| self.evacuations.clone()),
             ..BoardMessage::default()
         };
         match self.alerts.as_ref().zip(previous.alerts.as_ref()) {

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwap;
 use jiff::Timestamp;
 use quayvox_control::{
-    AlertRecorder, Control, Event, HeadsetRequests, JobResult, Outcome, RequestId,
+    AlertRecorder, Control, EvacuationRecorder, Event, HeadsetRequests, JobResult, Outcome,
+    RequestId,
 };
 use quayvox_node::process::release_free_memory;
 use quayvox_node::{Clock, EventLoop, JobPool, Renewal};
@@ -31,6 +32,7 @@ const BACKGROUND_THREAD_COUNT: usize = 2;
 pub struct Driver {
     control: Control,
     alerts: AlertRecorder,
+    evacuations: EvacuationRecorder,
     headset_requests: HeadsetRequests,
     clock: Clock,
     event_loop: EventLoop,
@@ -65,6 +67,7 @@ impl Driver {
         let mut driver = Self {
             control,
             alerts: AlertRecorder::new(rand::random()),
+            evacuations: EvacuationRecorder::new(rand::random()),
             headset_requests: HeadsetRequests::default(),
             clock,
             event_loop,
@@ -118,6 +121,10 @@ impl Driver {
                 let time_ms = self.state.clock.get_time().as_millisecond();
                 self.alerts.acknowledge_alert(&mut self.control, time_ms, id, &dispatcher_name);
             }
+            Input::Evacuation { actor, request } => {
+                let times = (now, self.state.clock.get_time().as_millisecond());
+                self.evacuations.submit_request(&mut self.control, times, &actor, request);
+            }
             Input::SetArchiveStatus(status) => {
                 self.state.archive_status = status;
                 self.control.set_archive_failing(status != ArchiveStatus::Healthy);
@@ -147,6 +154,7 @@ impl Driver {
         let times = (self.clock.now(), self.state.clock.get_time().as_millisecond());
         responses.retain(|response| {
             !self.alerts.handle_response(response.id)
+                && !self.evacuations.handle_response(response.id)
                 && !self.headset_requests.handle_response(&mut self.control, times, response)
         });
         self.alerts.synchronize(
@@ -156,6 +164,11 @@ impl Driver {
         );
         self.state.unlogged_alerts = self.alerts.get_unlogged().clone();
         self.state.soft = self.soft_state.get_state();
+        self.evacuations.synchronize(&mut self.control, times, |subject, site| {
+            let sighting = self.state.soft.sightings.find_sighting(subject)?;
+            sighting.bssid.filter(|_| sighting.site == site)
+        });
+        self.state.known_evacuations = self.evacuations.get_known().clone();
         self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
         let evicted =
@@ -217,6 +230,7 @@ impl Driver {
                 let time_ms = self.state.clock.get_time().as_millisecond();
                 self.alerts.handle_relay_message(&mut self.control, time_ms, relay, &message);
                 let times = (self.clock.now(), time_ms);
+                self.evacuations.handle_relay_message(&mut self.control, times.0, relay, &message);
                 self.headset_requests.handle_relay_message(
                     &mut self.control,
                     times,

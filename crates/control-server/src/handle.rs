@@ -29,6 +29,7 @@ pub enum Input {
     Submit(Box<Request>, oneshot::Sender<Outcome>),
     Read(oneshot::Sender<Outcome>),
     AcknowledgeAlert { id: AlertId, dispatcher_name: String },
+    Evacuation { actor: String, request: quayvox_control::EvacuationRequest },
     SetArchiveStatus(ArchiveStatus),
     RequestChecks(BTreeMap<NodeId, CheckRequest>),
     MergeSightings(Vec<(UserId, Sighting)>),

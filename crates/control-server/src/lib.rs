@@ -13,6 +13,7 @@ mod check_requests;
 mod checkpoints;
 mod cluster_clock;
 mod driver;
+mod evacuations;
 #[cfg(test)]
 mod format_tests;
 mod handle;

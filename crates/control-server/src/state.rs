@@ -36,6 +36,8 @@ pub struct NodeState {
     pub evidence: Evidence,
     pub clock: crate::cluster_clock::ClusterClock,
     pub unlogged_alerts: quayvox_control::UnloggedAlerts,
+    /// See [`quayvox_control::EvacuationRecorder::get_known`].
+    pub known_evacuations: quayvox_control::EvacuationLog,
     pub snapshot_cache: SnapshotCache,
     pub topic_index: std::sync::Arc<crate::analysis::topic_index::TopicIndex>,
     pub transport: Statistics,

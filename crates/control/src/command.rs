@@ -49,7 +49,7 @@ pub struct Request {
     pub availability: Option<Availability>,
     #[prost(
         oneof = "Command",
-        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83, 110, 120, 121, 240, 241"
+        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83, 110, 120, 121, 220, 221, 240, 241"
     )]
     pub command: Option<Command>,
 }
@@ -172,6 +172,12 @@ pub enum Command {
     /// Removes the webhook with this id or URL. From rules version 4.
     #[prost(string, tag = 241)]
     RemoveWebhook(String),
+    /// Merges evacuations and their roll calls into the log. From rules version 4.
+    #[prost(message, tag = 220)]
+    RecordEvacuations(crate::EvacuationUpdates),
+    /// Changes a site's evacuation message or plan. From rules version 4.
+    #[prost(message, tag = 221)]
+    EditSiteAssets(crate::SiteAssetCommand),
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -227,6 +227,14 @@ impl Relays {
         }
     }
 
+    /// Like `send_message`, but it yields to speech.
+    pub fn send_bulk_message(&mut self, relay: NodeId, message: ControlToRelay) {
+        if let Some(&RelayLink { connection, .. }) = self.links.get(&relay) {
+            let message = message.into_bytes();
+            self.commands.push_back(TransportCommand::SendBulk { connection, message });
+        }
+    }
+
     pub fn broadcast_message(&mut self, message: ControlToRelay) {
         let message = message.into_bytes();
         for link in self.links.values() {

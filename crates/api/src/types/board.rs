@@ -105,6 +105,9 @@ pub struct BoardMessage {
     /// With `alert_changes=true`: the ids of the alerts that are no longer current.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub removed_alerts: Vec<String>,
+    /// All active evacuations, newest first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub evacuations: Option<Vec<super::Evacuation>>,
     /// Sent once a second, so it is also the stream's heartbeat.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub status: Option<ClusterStatus>,

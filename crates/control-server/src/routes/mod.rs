@@ -8,6 +8,7 @@ mod credentials;
 mod devices;
 mod directory;
 mod enrolments;
+mod evacuations;
 mod explain;
 mod history;
 mod live;
@@ -24,6 +25,7 @@ mod route_archive;
 mod schedules;
 mod scim;
 mod sessions;
+mod site_assets;
 mod uploads;
 mod user_sync;
 mod voice;
@@ -80,6 +82,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(directory::build_router())
         .merge(enrolments::build_router())
         .merge(rack_tokens::build_router())
+        .merge(evacuations::build_router())
         .merge(explain::build_router())
         .merge(history::build_router())
         .merge(live::build_router())
@@ -93,6 +96,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(route_archive::build_router())
         .merge(schedules::build_router())
         .merge(sessions::build_router())
+        .merge(site_assets::build_router())
         .merge(user_sync::build_router())
         .merge(voice::build_router())
         .merge(webhooks::build_router())

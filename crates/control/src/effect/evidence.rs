@@ -318,6 +318,13 @@ impl Evidence {
         contacts.max().unwrap_or(if headset.is_absent { Contact::CutOff } else { Contact::None })
     }
 
+    /// Yields the headsets that were last heard at `site`, and have not been powered off since.
+    pub(crate) fn iter_running_headsets(&self, site: SiteId) -> impl Iterator<Item = HeadsetKey> {
+        let running = self.headsets.iter().filter(|(_, headset)| headset.may_be_running);
+        let reported = running.filter(|(_, headset)| headset.last_report != LastContact::default());
+        reported.filter(move |(_, headset)| headset.last_report.site == site).map(|(key, _)| *key)
+    }
+
     /// Returns `None` if no relay has reported the headset since this node started.
     pub fn find_last_contact(&self, user: UserId, headset: HeadsetId) -> Option<LastContact> {
         let headset = self.get_headset((user, headset))?;

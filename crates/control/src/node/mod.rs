@@ -19,6 +19,7 @@ mod membership;
 mod proposer;
 mod readiness;
 mod recovery;
+mod relay_access;
 mod removals;
 mod requests;
 mod revocation_fetcher;

@@ -146,6 +146,15 @@ impl State {
                 }
                 return Ok(());
             }
+            Command::RecordEvacuations(EvacuationUpdates { updates }) => {
+                let events =
+                    updates.iter().flat_map(|update| self.evacuations.merge_update(update, true));
+                for AlertEvent { actor, time_ms, summary } in events {
+                    let request = Request { actor, time_ms, ..Request::default() };
+                    self.administration_log.append_record(&request, summary);
+                }
+                return Ok(());
+            }
             Command::RecordCertificates(records) => {
                 self.certificates.merge_records(records, snapshot);
                 for node in records.records.iter().filter_map(|record| record.device.get_node()) {
@@ -227,6 +236,9 @@ impl State {
             Command::ImportPlaces(import) => self.places.import_places(import)?,
             Command::AddWebhook(webhook) => self.webhooks.add_webhook(request, webhook)?,
             Command::RemoveWebhook(reference) => self.webhooks.remove_webhook(reference)?,
+            Command::EditSiteAssets(command) => {
+                self.site_assets.apply_command(request, command, &snapshot.topology)?
+            }
             Command::LogAdministration(summary) => summary.clone(),
         };
         if request.has_rule(Rule::LoggedSites) {

@@ -215,6 +215,10 @@ impl<'a> BackupMerge<'a> {
         if current.places.count_places() > 0 {
             restored.places = current.places.clone();
         }
+        let assets = std::mem::replace(&mut restored.site_assets, current.site_assets.clone());
+        restored.site_assets.merge_backup(&assets);
+        let evacuations = std::mem::replace(&mut restored.evacuations, current.evacuations.clone());
+        restored.evacuations.merge_backup(&evacuations, &current.snapshot.topology);
         if !current.principals.accounts.is_empty() {
             restored.principals.accounts = current.principals.accounts.clone();
         }

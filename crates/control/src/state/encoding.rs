@@ -110,6 +110,10 @@ struct StateRecord {
     places: Vec<Place>,
     #[prost(message, repeated, tag = 240)]
     webhooks: Vec<Webhook>,
+    #[prost(message, repeated, tag = 220)]
+    evacuations: Vec<EvacuationUpdate>,
+    #[prost(message, repeated, tag = 221)]
+    site_assets: Vec<SiteAssetRecord>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -179,6 +183,8 @@ impl State {
             provisioned_users: clone_records(self.provisioned_users.records.values()),
             places: self.places.iter_places().cloned().collect(),
             webhooks: clone_records(self.webhooks.iter_webhooks()),
+            evacuations: self.evacuations.iter_updates().collect(),
+            site_assets: self.site_assets.iter_records().cloned().collect(),
             voices: self.voices.iter_records().cloned().collect(),
             schedules: clone_records(self.schedules.records.values()),
             displaced_schedules: self.displaced_schedules.clone().into_iter().collect(),
@@ -260,6 +266,8 @@ impl State {
             places: record.places.into_iter().collect(),
             webhooks: record.webhooks.into_iter().collect(),
             provisioned_users: record.provisioned_users.into_iter().collect(),
+            evacuations: record.evacuations.into_iter().collect(),
+            site_assets: record.site_assets.into_iter().collect(),
             voices: record.voices.into_iter().collect(),
             schedules: Schedules {
                 records: index_records(record.schedules, |schedule| schedule.id.clone()),

@@ -18,6 +18,7 @@ mod displaced_headsets;
 mod displaced_logs;
 mod encoding;
 mod enrolments;
+mod evacuation_log;
 mod headset_commands;
 mod inverse;
 mod keys;
@@ -48,6 +49,7 @@ mod schedules;
 mod sessions;
 #[cfg(test)]
 mod shift_tests;
+mod site_assets;
 #[cfg(test)]
 mod tests;
 mod validation;
@@ -72,6 +74,7 @@ pub use changes::{SiteLimit, describe_change_error};
 pub(crate) use encoding::FORMAT_VERSION;
 pub use encoding::StoredDataError;
 pub use enrolments::{Enrolments, build_revocations};
+pub use evacuation_log::*;
 pub use headset_commands::{HeadsetAction, HeadsetCommand, HeadsetRequest};
 pub(crate) use losses::summarize_loss;
 pub use places::{Place, PlaceImport, Places};
@@ -85,6 +88,7 @@ pub use records::*;
 pub(crate) use replay::{RULES_VERSION, Rule};
 pub use schedules::Schedules;
 pub use sessions::SignInSessions;
+pub use site_assets::*;
 pub use voices::{VoiceRecord, get_browser_user_name};
 pub use webhooks::{Webhook, Webhooks};
 
@@ -100,6 +104,8 @@ pub struct State {
     pub provisioned_users: ProvisionedUsers,
     pub places: Places,
     pub webhooks: Webhooks,
+    pub site_assets: SiteAssets,
+    pub evacuations: EvacuationLog,
     voices: voices::Voices,
     pub schedules: Schedules,
     /// The due time, by id, of each pending schedule that a restore removed and nobody cancelled.

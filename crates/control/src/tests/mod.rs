@@ -6,6 +6,7 @@ pub(crate) mod cluster;
 mod damage;
 mod degraded_nodes;
 mod distribution;
+mod evacuations;
 mod formats;
 mod known_issues;
 mod large_requests;

@@ -9,6 +9,7 @@ mod channels;
 mod context;
 mod devices;
 mod enrolments;
+mod evacuations;
 mod history;
 mod node_enrolment;
 mod nodes;
@@ -96,6 +97,9 @@ enum Command {
     /// Export recordings, and list what was said and heard
     #[command(subcommand, after_help = "Example:\n  quayvox ctl recording grant mette")]
     Recording(recordings::RecordingCommand),
+    /// Evacuate a site, follow its roll call, and set its message and plan
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl evacuation start north --drill")]
+    Evacuation(evacuations::EvacuationCommand),
     /// Name access points
     #[command(subcommand, after_help = "Example:\n  quayvox ctl place import access-points.csv")]
     Place(places::PlaceCommand),
@@ -155,6 +159,7 @@ fn check_preconditions(command: &Command, options: &GlobalOptions) -> anyhow::Re
         | Command::Recovery(_)
         | Command::Enrolment(_)
         | Command::Ca(_)
+        | Command::Evacuation(_)
         | Command::Place(_)
         | Command::Recording(_) => (false, false),
         Command::Access(_) | Command::Schedule(_) => (false, true),
@@ -191,6 +196,7 @@ async fn dispatch_command(
         Command::Roster(command) => rosters::run_command(command, &context?).await,
         Command::Recording(command) => recordings::run_command(command, &context?).await,
         Command::Webhook(command) => webhooks::run_command(command, &context?).await,
+        Command::Evacuation(command) => evacuations::run_command(command, &context?).await,
         Command::Place(command) => places::run_command(command, &context?).await,
         Command::Site(command) => sites::run_command(command, &context?).await,
         Command::Node(command) => nodes::run_command(command, context, is_json).await,

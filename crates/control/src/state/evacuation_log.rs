@@ -1,0 +1,244 @@
+//! Evacuations with their roll calls. Updates merge in any order. See `journal/roll-call.md`.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
+use prost::Message;
+use quayvox_protocol::evacuation::{
+    Evacuation, EvacuationId, EvacuationOrder, RollCallEntry, RollCallKey, RollCallProgress,
+};
+use quayvox_routing::{SiteId, Snapshot, Topology, UserId, UserKind};
+
+use super::alert_log::AlertEvent;
+
+/// Each site keeps this many ended evacuations, as a relay does.
+const RETAINED_ENDED_COUNT: usize = 16;
+
+/// An entry with the names that its ids had, which outlast a rename, a removal and a restore.
+#[derive(Clone, PartialEq, Message)]
+pub struct RollCallRow {
+    #[prost(message, required, tag = 1)]
+    pub entry: RollCallEntry,
+    /// Empty if the node's routes lacked the user.
+    #[prost(string, tag = 2)]
+    pub name: String,
+    #[prost(string, optional, tag = 3)]
+    pub number: Option<String>,
+    /// The label of a pooled device.
+    #[prost(string, optional, tag = 4)]
+    pub device: Option<String>,
+}
+
+impl RollCallRow {
+    pub fn new(entry: RollCallEntry, snapshot: &Snapshot) -> Self {
+        let [user, subject] = [entry.user, entry.subject].map(|id| snapshot.users.get(&UserId(id)));
+        let device = subject.filter(|subject| subject.kind == UserKind::Device);
+        Self {
+            name: user.map(|user| user.name.to_string()).unwrap_or_default(),
+            number: user.and_then(|user| user.number.as_deref()).map(Into::into),
+            device: device.map(|device| device.name.to_string()),
+            entry,
+        }
+    }
+
+    /// Returns `None` if `other` adds nothing.
+    fn build_merged(&self, other: &Self) -> Option<Self> {
+        let mut entry = self.entry.clone();
+        let adds_names = self.name.is_empty() && !other.name.is_empty();
+        (entry.merge_entry(&other.entry) || adds_names)
+            .then(|| Self { entry, ..if adds_names { other } else { self }.clone() })
+    }
+}
+
+/// An evacuation with any subset of its rows.
+#[derive(Clone, PartialEq, Message)]
+pub struct EvacuationUpdate {
+    #[prost(message, required, tag = 1)]
+    pub evacuation: Evacuation,
+    #[prost(string, tag = 2)]
+    pub site_name: String,
+    #[prost(message, repeated, tag = 3)]
+    pub rows: Vec<RollCallRow>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct EvacuationUpdates {
+    #[prost(message, repeated, tag = 1)]
+    pub updates: Vec<EvacuationUpdate>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct EvacuationRecord {
+    pub evacuation: Evacuation,
+    pub site_name: String,
+    pub rows: OrdMap<RollCallKey, Arc<RollCallRow>>,
+}
+
+impl EvacuationRecord {
+    pub fn build_update(&self, rows: Vec<RollCallRow>) -> EvacuationUpdate {
+        let Self { evacuation, site_name, .. } = self;
+        EvacuationUpdate { evacuation: evacuation.clone(), site_name: site_name.clone(), rows }
+    }
+
+    /// Returns whether `row` would add nothing.
+    pub fn covers_row(&self, row: &RollCallRow) -> bool {
+        self.rows.get(&row.entry.get_key()).is_some_and(|held| held.build_merged(row).is_none())
+    }
+
+    /// Returns the rows that `older` lacks, or has in another state.
+    pub fn collect_changed_rows(&self, older: Option<&Self>) -> Vec<RollCallRow> {
+        let older_rows = older.map(|older| older.rows.clone()).unwrap_or_default();
+        older_rows.diff(&self.rows).filter_map(get_new_value).cloned().collect()
+    }
+
+    pub fn iter_user_rows(&self, user: UserId) -> impl Iterator<Item = &RollCallRow> {
+        self.rows.range((user.0, 0, 0)..=(user.0, u32::MAX, u32::MAX)).map(|(_, row)| &**row)
+    }
+
+    fn get_sort_key(&self) -> (u64, EvacuationId) {
+        (self.evacuation.serial, self.evacuation.id)
+    }
+
+    fn describe(&self) -> String {
+        let kind = if self.evacuation.is_drill { "evacuation drill" } else { "evacuation" };
+        format!("{kind} {} of site {:?}", self.evacuation.id, self.site_name)
+    }
+
+    fn build_event(&self, verb: &str, order: &EvacuationOrder) -> AlertEvent {
+        let summary = format!("{verb} {}", self.describe());
+        AlertEvent { actor: order.name.clone(), time_ms: order.time_ms, summary }
+    }
+
+    /// Returns an event if `row` is a new mark.
+    fn merge_row(&mut self, row: &RollCallRow) -> Option<AlertEvent> {
+        let (key, entry) = (row.entry.get_key(), &row.entry);
+        let held = self.rows.get(&key);
+        let is_new_mark = held.is_none() && entry.progress() == RollCallProgress::MarkedSafe;
+        let merged = held.map_or_else(|| Some(row.clone()), |held| held.build_merged(row))?;
+        self.rows.insert(key, merged.into());
+        is_new_mark.then(|| AlertEvent {
+            actor: entry.marked_by().into(),
+            time_ms: entry.progress_at_ms,
+            summary: format!("mark {:?} as safe in {}", row.name, self.describe()),
+        })
+    }
+}
+
+fn get_new_value<'a, K, V>(item: DiffItem<'_, 'a, K, Arc<V>>) -> Option<&'a V> {
+    match item {
+        DiffItem::Add(_, value) | DiffItem::Update { new: (_, value), .. } => Some(value),
+        DiffItem::Remove(..) => None,
+    }
+}
+
+/// Cloned in constant time.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct EvacuationLog(OrdMap<EvacuationId, Arc<EvacuationRecord>>);
+
+impl EvacuationLog {
+    pub fn get_record(&self, id: EvacuationId) -> Option<&EvacuationRecord> {
+        self.0.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn iter_records(&self) -> impl Iterator<Item = &EvacuationRecord> {
+        self.0.values().map(Arc::as_ref)
+    }
+
+    pub fn iter_active(&self) -> impl Iterator<Item = &EvacuationRecord> {
+        self.iter_records().filter(|record| record.evacuation.is_active())
+    }
+
+    /// Returns the records of `site`, oldest first.
+    pub fn collect_site_records(&self, site: SiteId) -> Vec<&EvacuationRecord> {
+        let records = self.0.range(EvacuationId::get_site_range(site));
+        let mut records = Vec::from_iter(records.map(|(_, record)| &**record));
+        records.sort_by_key(|record| record.get_sort_key());
+        records
+    }
+
+    /// Yields the records that `older` lacks, or has in another state or with other rows.
+    pub fn iter_changes<'a>(
+        &'a self,
+        older: &'a Self,
+    ) -> impl Iterator<Item = &'a EvacuationRecord> {
+        older.0.diff(&self.0).filter_map(get_new_value)
+    }
+
+    pub(super) fn iter_updates(&self) -> impl Iterator<Item = EvacuationUpdate> {
+        self.iter_records().map(|record| record.build_update(record.collect_changed_rows(None)))
+    }
+
+    /// Returns the audit text of each start, mark and end that is new.
+    pub(crate) fn merge_update(
+        &mut self,
+        update: &EvacuationUpdate,
+        is_logged: bool,
+    ) -> Vec<AlertEvent> {
+        let (other, mut events) = (&update.evacuation, Vec::new());
+        let mut record = self.get_record(other.id).cloned().unwrap_or_else(|| {
+            let record = EvacuationRecord {
+                evacuation: Evacuation { end: None, is_logged: false, ..other.clone() },
+                site_name: update.site_name.clone(),
+                rows: OrdMap::new(),
+            };
+            events.push(record.build_event("start", &other.start));
+            record
+        });
+        if !self.0.contains_key(&other.id) && self.is_obsolete(&record) {
+            return Vec::new();
+        }
+        record.evacuation.serving_sites.clear();
+        if record.site_name.is_empty() {
+            record.site_name.clone_from(&update.site_name);
+        }
+        events.extend(update.rows.iter().filter_map(|row| record.merge_row(row)));
+        if let Some(end) = other.end.as_ref().filter(|_| record.evacuation.is_active()) {
+            (record.evacuation.end, record.evacuation.is_logged) = (Some(end.clone()), false);
+            events.push(record.build_event("end", end));
+        }
+        record.evacuation.is_logged |=
+            is_logged && record.evacuation.is_active() == other.is_active();
+        self.0.insert(other.id, record.into());
+        for (_, id) in self.collect_ended(other.get_site()).iter().rev().skip(RETAINED_ENDED_COUNT)
+        {
+            self.0.remove(id);
+        }
+        events
+    }
+
+    /// Adds the ended evacuations of `backup` whose site has the same id in `topology`. An active one
+    /// may have ended since; if it has not, the relays offer it again.
+    pub(super) fn merge_backup(&mut self, backup: &Self, topology: &Topology) {
+        for update in backup.iter_updates().filter(|update| !update.evacuation.is_active()) {
+            let site = topology.find_site(&update.site_name).map(|site| site.id);
+            if site == Some(update.evacuation.get_site()) {
+                self.merge_update(&update, true);
+            }
+        }
+    }
+
+    /// Returns whether `record` precedes each retained one, and so may have been deleted.
+    fn is_obsolete(&self, record: &EvacuationRecord) -> bool {
+        let ended = self.collect_ended(record.evacuation.get_site());
+        ended.len() >= RETAINED_ENDED_COUNT && record.get_sort_key() < ended[0]
+    }
+
+    fn collect_ended(&self, site: SiteId) -> Vec<(u64, EvacuationId)> {
+        let records = self.collect_site_records(site).into_iter();
+        let ended = records.filter(|record| !record.evacuation.is_active());
+        ended.map(EvacuationRecord::get_sort_key).collect()
+    }
+}
+
+/// For the stored form of a log.
+impl FromIterator<EvacuationUpdate> for EvacuationLog {
+    fn from_iter<I: IntoIterator<Item = EvacuationUpdate>>(updates: I) -> Self {
+        let records =
+            updates.into_iter().map(|EvacuationUpdate { evacuation, site_name, rows }| {
+                let rows = rows.into_iter().map(|row| (row.entry.get_key(), row)).collect();
+                (evacuation.id, EvacuationRecord { evacuation, site_name, rows })
+            });
+        Self(records.collect())
+    }
+}

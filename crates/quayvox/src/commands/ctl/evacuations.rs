@@ -1,0 +1,243 @@
+//! `ctl evacuation`.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context as _;
+use quayvox_api::Request;
+use quayvox_api::types::*;
+
+use super::Context;
+use super::output::{format_optional, format_table, format_time};
+use crate::standard_streams::print_diagnostic;
+
+#[derive(clap::Subcommand)]
+pub enum EvacuationCommand {
+    /// Sound the evacuation message on every device at a site; it needs no majority
+    #[command(after_help = "Example:\n  quayvox ctl evacuation start north --drill")]
+    Start {
+        site: String,
+        /// Mark it as a drill
+        #[arg(long)]
+        drill: bool,
+    },
+    /// Give the all-clear
+    #[command(after_help = "Example:\n  quayvox ctl evacuation end north")]
+    End { site: String },
+    /// Show the roll call of the active evacuation, or else of the last
+    #[command(
+        after_help = "Example:\n  quayvox ctl evacuation status north --output roll-call.csv"
+    )]
+    Status {
+        site: String,
+        /// An earlier evacuation, from `evacuation list`
+        #[arg(long)]
+        id: Option<String>,
+        /// Write it to a CSV file
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
+    /// Mark people as safe, which cannot be undone
+    #[command(after_help = "Example:\n  quayvox ctl evacuation mark-safe north Anna 'Søren Ågård'")]
+    MarkSafe {
+        site: String,
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+        /// An evacuation that has ended, from `evacuation list`
+        #[arg(long)]
+        id: Option<String>,
+    },
+    /// List each site's active and last 16 evacuations
+    #[command(after_help = "Example:\n  quayvox ctl evacuation list")]
+    List,
+    /// Set a site's stored message from a WAV, MP3, M4A, Ogg or FLAC file of at most 60 s
+    #[command(after_help = "Example:\n  quayvox ctl evacuation message north leave-now.mp3")]
+    Message(Upload),
+    /// Set a site's plan from a PNG, JPEG, WebP or SVG file
+    #[command(after_help = "Example:\n  quayvox ctl evacuation plan north terminal.png")]
+    Plan(Upload),
+    /// Position a place on a site's plan
+    #[command(after_help = "Example:\n  quayvox ctl evacuation position north 'Berth 3' 0.25 0.8")]
+    Position {
+        site: String,
+        place: String,
+        /// Fractions of the width and the height, from the top left corner; omit them to remove the position
+        #[arg(num_args = 2, value_names = ["X", "Y"])]
+        point: Vec<f32>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Upload {
+    site: String,
+    /// Omit it to show what is stored
+    file: Option<PathBuf>,
+    /// Remove what is stored
+    #[arg(long, conflicts_with = "file")]
+    remove: bool,
+}
+
+impl Upload {
+    fn build_request(self, context: &Context, path: &str) -> anyhow::Result<Request> {
+        let Self { site, file, remove } = self;
+        if file.is_none() && !remove {
+            return Ok(Request::get("/v1/site-assets")
+                .with_query(&SiteQuery { site })
+                .allow_stale(true));
+        }
+        let body = file.map(|file| read_file(context, &file)).transpose()?.unwrap_or_default();
+        let query = SiteUploadQuery { site, key: context.key.clone(), remove };
+        Ok(Request::post_bytes(path, "application/octet-stream", body.into()).with_query(&query))
+    }
+}
+
+/// Reads one byte beyond the largest upload, for which the control node has the error.
+fn read_file(context: &Context, path: &Path) -> anyhow::Result<Vec<u8>> {
+    context.allow_upload(path);
+    let (mut bytes, limit) = (Vec::new(), quayvox_audio_file::MAX_FILE_SIZE as u64 + 1);
+    std::fs::File::open(path)
+        .and_then(|file| file.take(limit).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes)
+}
+
+pub async fn run_command(command: EvacuationCommand, context: &Context) -> anyhow::Result<()> {
+    let key = context.key.clone();
+    match command {
+        EvacuationCommand::Start { site, drill } => {
+            let start = EvacuationStart { site, drill, key: Some(key) };
+            let request = Request::post_json("/v1/evacuations/start", &start);
+            print_status(context, request, format_summary).await
+        }
+        EvacuationCommand::End { site } => {
+            let request =
+                Request::post_json("/v1/evacuations/end", &EvacuationEnd { site, id: None });
+            print_status(context, request, format_summary).await
+        }
+        EvacuationCommand::Status { site, id, output } => {
+            let query = EvacuationQuery { site, id, time_zone: None };
+            match output {
+                Some(path) => {
+                    let request = Request::get("/v1/evacuations/status.csv").with_query(&query);
+                    context.download_file(request.allow_stale(true), &path).await
+                }
+                None => print_status(context, build_status_request(&query), format_roll_call).await,
+            }
+        }
+        EvacuationCommand::MarkSafe { site, names, id } => {
+            let marks = SafeMarks { site: site.clone(), id: id.clone(), names, users: Vec::new() };
+            let (client, query) =
+                (context.get_client(), EvacuationQuery { site, id, time_zone: None });
+            let request = Request::post_json("/v1/evacuations/mark-safe", &marks);
+            client.send_request(request.allow_stale(true)).await?;
+            print_status(context, build_status_request(&query), format_summary).await
+        }
+        EvacuationCommand::List => {
+            let request = Request::get("/v1/evacuations").allow_stale(true);
+            context.print_response(request, |list: &Vec<_>| format_evacuations(list)).await
+        }
+        EvacuationCommand::Message(upload) => {
+            let request = upload.build_request(context, "/v1/site-assets/message")?;
+            context.print_response(request, format_message).await
+        }
+        EvacuationCommand::Plan(upload) => {
+            let request = upload.build_request(context, "/v1/site-assets/plan")?;
+            context.print_response(request, format_plan).await
+        }
+        EvacuationCommand::Position { site, place, point } => {
+            anyhow::ensure!(
+                point.iter().all(|value| value.is_finite()),
+                "X and Y must be in 0..=1"
+            );
+            let markers =
+                PlanMarkers { site, key, places: [(place, point.try_into().ok())].into() };
+            let request = Request::post_json("/v1/site-assets/markers", &markers);
+            context.print_response(request, format_plan).await
+        }
+    }
+}
+
+fn build_status_request(query: &EvacuationQuery) -> Request {
+    Request::get("/v1/evacuations/status").with_query(query)
+}
+
+async fn print_status(
+    context: &Context,
+    request: Request,
+    format_status: fn(&EvacuationStatus) -> String,
+) -> anyhow::Result<()> {
+    let status: EvacuationStatus =
+        context.get_client().fetch_json(request.allow_stale(true)).await?;
+    if !status.site_reachable {
+        print_diagnostic(format_args!(
+            "warning: this control node hears no relay of {:?}, so its devices may be in another \
+             state; repeat the command on a control node at that site, or use a dispatcher's headset there",
+            status.site
+        ));
+    }
+    context.print_value(&status, format_status)
+}
+
+fn format_summary(status: &EvacuationStatus) -> String {
+    let Some(evacuation) = &status.evacuation else {
+        return format!("{} has had no evacuation", status.site);
+    };
+    let kind = if evacuation.drill { "evacuation drill" } else { "evacuation" };
+    let state = match evacuation.ended_by.as_ref().zip(evacuation.ended_at) {
+        Some((name, time)) => format!("ended by {name} at {}", format_time(time)),
+        None => format!(
+            "active, started by {} at {}",
+            evacuation.started_by,
+            format_time(evacuation.started_at)
+        ),
+    };
+    let (confirmed_count, unconfirmed_count) = (status.confirmed.len(), status.unconfirmed.len());
+    format!(
+        "{kind} of {}: {state}; {confirmed_count} confirmed, {unconfirmed_count} unconfirmed",
+        status.site
+    )
+}
+
+fn format_roll_call(status: &EvacuationStatus) -> String {
+    let rows = status.unconfirmed.iter().chain(&status.confirmed).map(|entry| {
+        let suffix = if entry.vacant { " (vacant device)" } else { "" };
+        let last_seen = match entry.online {
+            true => "online".into(),
+            false => format_optional(entry.last_seen.map(format_time)),
+        };
+        let state = entry.state.get_label().into();
+        [format!("{}{suffix}", entry.name), state, last_seen, format_optional(entry.place.as_ref())]
+    });
+    let table = format_table(["NAME", "STATE", "LAST SEEN", "PLACE"], rows);
+    let table = status.evacuation.as_ref().map(|_| format!("\n{table}"));
+    format_summary(status) + &table.unwrap_or_default()
+}
+
+fn format_evacuations(evacuations: &[Evacuation]) -> String {
+    let rows = evacuations.iter().cloned().map(|evacuation| {
+        [
+            evacuation.id,
+            evacuation.site,
+            if evacuation.drill { "drill" } else { "real" }.into(),
+            format_time(evacuation.started_at),
+            evacuation.started_by,
+            evacuation.ended_at.map_or("active".into(), format_time),
+        ]
+    });
+    format_table(["ID", "SITE", "KIND", "STARTED", "BY", "ENDED"], rows)
+}
+
+fn format_message(assets: &SiteAssets) -> String {
+    let SiteAssets { site, updated_relay_count, relay_count, .. } = assets;
+    let message = match assets.message_duration_ms {
+        Some(duration_ms) => format!("a message of {:.1} s", duration_ms as f64 / 1000.0),
+        None => "no message, so devices sound a tone".into(),
+    };
+    format!("{site} has {message}; {updated_relay_count} of {relay_count} relays have that so far")
+}
+
+fn format_plan(assets: &SiteAssets) -> String {
+    let plan = if assets.image_version.is_some() { "a plan" } else { "no plan" };
+    let (count, total_count) = (assets.places.values().flatten().count(), assets.places.len());
+    format!("{} has {plan}; {count} of {total_count} places have a position", assets.site)
+}

@@ -31,7 +31,7 @@ write_file() {
     mkdir -p "$(dirname "$root/$1")"
     cat >"$root/$1"
 }
-for role in control relay recorder; do
+for role in control relay recorder bridge; do
     sed "s/ROLE/$role/g" "$packaging/quayvox-ROLE@.service" |
         write_file "usr/lib/systemd/system/quayvox-$role@.service"
 done

@@ -37,6 +37,9 @@ pub struct ClusterNode {
     /// The node's DNS name.
     #[serde(default)]
     pub host: Option<String>,
+    /// The address at which a bridge of `quayvox dev` takes calls.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sip_address: Option<SocketAddr>,
     /// The process that `quayvox dev` started.
     #[serde(default)]
     pub pid: Option<u32>,
@@ -59,6 +62,7 @@ impl ClusterNode {
             address: node.address,
             api_address: node.api_address,
             host: node.host.as_deref().map(Into::into),
+            sip_address: None,
             pid: None,
             data_dir: PathBuf::new(),
             runtime_dir: PathBuf::new(),

@@ -40,6 +40,8 @@ pub struct NodeDescription {
     pub runtime_dir: Option<PathBuf>,
     pub workers: Option<usize>,
     pub revision_log: Option<PathBuf>,
+    /// A bridge's `bridge.sip` section.
+    pub sip: Option<toml::Table>,
 }
 
 impl NodeDescription {
@@ -57,6 +59,7 @@ impl NodeDescription {
             runtime_dir: None,
             workers: None,
             revision_log: None,
+            sip: None,
         }
     }
 
@@ -74,6 +77,7 @@ impl NodeDescription {
         config.control.ca_key = (self.role == Role::Control).then(|| NodeDirectory::CA_KEY.into());
         config.relay.workers = self.workers;
         config.relay.revision_log = self.revision_log.clone();
+        config.bridge.sip = self.sip.clone();
         config
     }
 

@@ -30,6 +30,7 @@ pub struct ClusterSize {
     pub relays_per_site: usize,
     pub control_node_count: usize,
     pub recorder_count: usize,
+    pub bridge_count: usize,
 }
 
 impl ClusterSize {
@@ -43,8 +44,19 @@ impl ClusterSize {
         });
         let recorders = (0..self.recorder_count)
             .map(|index| (format!("recorder-{index}"), Role::Recorder, index % self.site_count));
-        let nodes = control_nodes.chain(relays).chain(recorders).map(|(name, role, site)| {
+        let bridges = (0..self.bridge_count)
+            .map(|index| (format!("bridge-{index}"), Role::Bridge, index % self.site_count));
+        let nodes = control_nodes.chain(relays).chain(recorders).chain(bridges);
+        let nodes = nodes.map(|(name, role, site)| {
+            let sip_address =
+                (role == Role::Bridge).then(|| ports.allocate_address()).transpose()?;
             Ok(NodeDescription {
+                sip: sip_address.map(|address| address.to_string()).map(|listen| {
+                    toml::toml! {
+                        listen = listen
+                        peers = [{ address = "127.0.0.0/8" }]
+                    }
+                }),
                 monitoring_listen: Some(ports.allocate_address()?),
                 runtime_dir: Some(NodeDirectory::RUNTIME.into()),
                 ..NodeDescription::new(&name, role, &sites[site], ports.allocate_address()?)
@@ -105,6 +117,8 @@ impl LocalCluster {
             let config = node_directory.load_config()?;
             let process = node_directory.spawn_process(program)?;
             node.command = node_directory.build_command(program)?;
+            let sip = config.bridge.sip.as_ref();
+            node.sip_address = sip.and_then(|sip| sip.get("listen")?.as_str()?.parse().ok());
             node.data_dir = config.data_dir;
             node.runtime_dir = config.runtime_dir;
             node.pid = Some(process.get_pid());

@@ -62,6 +62,8 @@ impl CheckRequests {
                 }
                 // It checks at its start, which follows each rollback.
                 Identity::Control(_) => {}
+                // No relay is connected to it, so it checks at each phase and hourly.
+                Identity::Bridge(_) => {}
             }
         }
         requests.retain(|_, request| !(request.nodes.is_empty() && request.headsets.is_empty()));

@@ -9,6 +9,7 @@ mod audit_indexer;
 mod authorities;
 mod backup;
 mod board;
+mod bridges;
 mod check_requests;
 mod checkpoints;
 mod cluster_clock;
@@ -234,6 +235,7 @@ async fn serve_api(
     tokio::spawn(soft_state::sightings::save_periodically(server.clone()));
     tokio::spawn(openid::supervise_recorded_sessions(server.clone()));
     tokio::spawn(route_expiry::expire_routes(server.clone()));
+    tokio::spawn(bridges::calls::record_calls(server.clone()));
     tokio::spawn(scheduler::run_due_schedules(server.clone()));
     let wait_for_signal = || async {
         while !shutdown_flag.load(Ordering::Relaxed) {

@@ -31,6 +31,7 @@ pub struct NodeState {
     pub status: Status,
     pub soft: SoftState,
     pub recorders: crate::recordings::health::RecorderReports,
+    pub bridges: Arc<crate::bridges::Bridges>,
     pub provider_sessions: crate::openid::ProviderSessions,
     pub webhook_problems: crate::webhooks::WebhookProblems,
     pub evidence: Evidence,
@@ -161,12 +162,14 @@ impl NodeState {
     fn describe_node(&self, node: &Node, spare: bool) -> NodeStatus {
         let report = self.soft.get_relay_report(node.id);
         let peer = self.status.peers.iter().find(|peer| peer.node == node.id && peer.is_reachable);
+        let bridge = self.bridges.get_report(node.id);
         let (is_recovering, revision) = match (report, peer) {
             _ if node.id == self.status.node => {
                 (Some(self.status.is_recovering), Some(self.snapshot.revision))
             }
             (Some(report), _) => (Some(!report.is_current), report.revision.map(Revision::from)),
             (_, Some(peer)) => (Some(peer.is_recovering), peer.revision),
+            _ if bridge.is_some() => (Some(false), None),
             (None, None) => (self.recorders.load().get(&node.id).map(|_| false), None),
         };
         let is_draining = node.draining || report.is_some_and(|report| report.is_draining);
@@ -176,6 +179,10 @@ impl NodeState {
             listener_count: report.primary_listener_count,
             sent_datagrams_per_s: report.sent_datagrams_per_s.into(),
             requests_per_s: 0,
+        });
+        let bridge_load = bridge.as_ref().map(|report| {
+            let count = (report.calls.len() + report.radios.len()) as u32;
+            NodeLoad { headset_count: count, listener_count: count, ..NodeLoad::default() }
         });
         let own_rate = (node.id == self.status.node).then_some(self.status.requests_per_s);
         let requests_per_s = own_rate.or(peer.map(|peer| peer.requests_per_s));
@@ -188,7 +195,8 @@ impl NodeState {
             _ => self.recorders.load().get(&node.id).and_then(|health| health.software_version),
         };
         NodeStatus {
-            software_version: software_version.map(|version| version.to_string()),
+            software_version: (software_version.map(|version| version.to_string()))
+                .or(bridge.map(|report| report.software_version.clone())),
             spare,
             id: node.id,
             name: node.name.to_string(),
@@ -211,7 +219,7 @@ impl NodeState {
             version_lag: revision
                 .filter(|revision| revision.lineage == current.lineage)
                 .map(|revision| current.version.0.saturating_sub(revision.version.0)),
-            load: relay_load.or(requests_per_s
+            load: relay_load.or(bridge_load).or(requests_per_s
                 .map(|requests_per_s| NodeLoad { requests_per_s, ..NodeLoad::default() })),
         }
     }

@@ -87,3 +87,10 @@ pub struct Counters {
     pub sent_nack_count: u64,
     pub link_alarm_count: u64,
 }
+
+impl crate::Headset {
+    /// Returns whether speech, and not only a cue, plays at the end of the last rendered block.
+    pub fn has_playing_talker(&self) -> bool {
+        self.listener.iter_talkers().next().is_some()
+    }
+}

@@ -34,6 +34,17 @@ pub struct NodeConfig {
     pub relay: RelaySection,
     #[serde(default, skip_serializing_if = "is_default")]
     pub recorder: RecorderSection,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bridge: BridgeSection,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct BridgeSection {
+    /// The bridge parses it. Without it, the bridge runs only radio lines.
+    pub sip: Option<toml::Table>,
+    /// The address of the interface for radios' IPv4 multicast; the default is the node's own.
+    pub multicast_interface: Option<std::net::Ipv4Addr>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ pub mod datagram;
 pub mod diskless;
 pub mod distribution;
 pub mod evacuation;
+pub mod lease;
 pub mod machine;
 pub mod recording;
 pub mod renewal;

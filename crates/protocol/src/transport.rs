@@ -19,6 +19,7 @@ pub enum Identity {
     Control(NodeId),
     Relay(NodeId),
     Recorder(NodeId),
+    Bridge(NodeId),
     Headset { user: UserId, headset: HeadsetId },
 }
 
@@ -28,6 +29,7 @@ impl From<&Node> for Identity {
             Role::Control => Self::Control(node.id),
             Role::Relay => Self::Relay(node.id),
             Role::Recorder => Self::Recorder(node.id),
+            Role::Bridge => Self::Bridge(node.id),
         }
     }
 }
@@ -36,7 +38,9 @@ impl Identity {
     /// Returns `None` for a headset.
     pub fn get_node(self) -> Option<NodeId> {
         match self {
-            Self::Control(node) | Self::Relay(node) | Self::Recorder(node) => Some(node),
+            Self::Control(node) | Self::Relay(node) | Self::Recorder(node) | Self::Bridge(node) => {
+                Some(node)
+            }
             Self::Headset { .. } => None,
         }
     }

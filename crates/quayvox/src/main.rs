@@ -22,6 +22,8 @@ enum Command {
     Control(Box<commands::control::Arguments>),
     Relay(Box<commands::relay::Arguments>),
     Recorder(Box<commands::recorder::Arguments>),
+    #[cfg(feature = "sound")]
+    Bridge(Box<commands::bridge::Arguments>),
     Ctl(Box<commands::ctl::Arguments>),
     #[cfg(feature = "sound")]
     Headset(Box<commands::headset::Arguments>),
@@ -53,6 +55,8 @@ fn main() -> ExitCode {
         Command::Control(arguments) => commands::control::run_command(*arguments),
         Command::Relay(arguments) => commands::relay::run_command(*arguments),
         Command::Recorder(arguments) => commands::recorder::run_command(*arguments),
+        #[cfg(feature = "sound")]
+        Command::Bridge(arguments) => commands::bridge::run_command(*arguments),
         Command::Ctl(arguments) => commands::ctl::run_command(*arguments),
         #[cfg(feature = "sound")]
         Command::Headset(arguments) => commands::headset::run_command(*arguments),

@@ -111,6 +111,21 @@ pub fn describe_operation(operation: &Operation) -> String {
         O::StartCall(StartCall { caller, callee }) => {
             format!("start a call from {caller} to {callee}")
         }
+        O::SetLine(SetLine { user, line, .. }) => format!(
+            "set up {user} on line {}{}{}",
+            line.name,
+            format_field("extension", &line.extension),
+            format_field(
+                "rtp_send",
+                &line.radio.as_ref().and_then(|radio| radio.rtp_send.as_ref())
+            )
+        ),
+        O::SetLineCall(SetLineCall { user, call }) => match call {
+            Some(call) if call.is_dropped => format!("drop the telephone call of {user}"),
+            Some(call) if call.is_outgoing => format!("dial {} as {user}", call.number),
+            Some(_) => format!("take the telephone call of {user}"),
+            None => format!("end the telephone call of {user}"),
+        },
         O::AnswerCall(AnswerCall { user }) => format!("answer the call to {user}"),
         O::EndCall(EndCall { user }) => format!("end the call of {user}"),
         O::PutBrowserUser(PutBrowserUser { name, .. }) => format!("set up browser user {name}"),

@@ -66,6 +66,8 @@ pub struct User {
     pub headset_profiles: Vec<(HeadsetId, Profile)>,
     /// When relays stop serving the user's headsets, in Unix milliseconds.
     pub expires_at_ms: Option<i64>,
+    /// Of a slot of a bridge's line.
+    pub line: Option<Arc<crate::LineSlot>>,
     /// The last change to these fields, or to one of the user's speak rights.
     pub changed_at: Version,
     /// See [`Self::get_edit_version`]. `None` means `changed_at`.

@@ -17,6 +17,8 @@ mod entities;
 mod evacuation_channel;
 mod gate;
 mod ids;
+mod line_changes;
+mod lines;
 mod losses;
 mod name_index;
 mod names;
@@ -51,6 +53,8 @@ pub use editor::{
 pub use entities::{Call, Channel, ChannelSlice, PatchLink, Speaker, User, UserKind};
 pub use gate::{Denial, Route, SpeakRight, Verdict, evaluate_gate};
 pub use ids::*;
+pub use line_changes::derive_line_removal;
+pub use lines::*;
 pub use losses::{Loss, collect_route_losses};
 pub use names::{EntityKind, MAX_NAME_LENGTH, fold_name, normalize_name};
 pub use numbers::{MAX_NUMBER_LENGTH, fold_number, fold_reference, normalize_number, qualify_name};

@@ -284,6 +284,17 @@ define_operations! { public {
         /// Site ids; empty means all.
         #[prost(uint32, repeated, tag = 2)] pub sites: Vec<u32>,
     }
+    /// Makes a user with the profile `line` slot `index` of a bridge's line, or changes the slot.
+    SetLine = 320 {
+        #[prost(string, tag = 1)] pub user: String,
+        #[prost(message, required, boxed, tag = 2)] pub line: Box<crate::Line>,
+        #[prost(uint32, tag = 3)] pub index: u32,
+    }
+    /// Records the telephone call of a line's slot, or its end.
+    SetLineCall = 321 {
+        #[prost(string, tag = 1)] pub user: String,
+        #[prost(message, optional, tag = 2)] pub call: Option<crate::LineCall>,
+    }
     /// Begins a phase of the rotation to the CA with the id `authority`. Certificates are PEM.
     RotateAuthority = 41 {
         #[prost(string, tag = 1)] pub authority: String,
@@ -388,6 +399,8 @@ impl Operation {
             | Self::StartCall(StartCall { caller: user, .. })
             | Self::AnswerCall(AnswerCall { user })
             | Self::EndCall(EndCall { user })
+            | Self::SetLine(SetLine { user, .. })
+            | Self::SetLineCall(SetLineCall { user, .. })
             | Self::ChangeBadge(ChangeBadge { user })
             | Self::PutBrowserUser(PutBrowserUser { name: user, .. })
             | Self::RevokeHeadset(RevokeHeadset { user, .. }) => Some(user),

@@ -89,6 +89,8 @@ macro_rules! visit_names {
             | O::AnswerCall(AnswerCall { user })
             | O::EndCall(EndCall { user })
             | O::ChangeBadge(ChangeBadge { user })
+            | O::SetLine(SetLine { user, .. })
+            | O::SetLineCall(SetLineCall { user, .. })
             | O::Mute(Mute { user })
             | O::Unmute(Unmute { user })
             | O::SetHeadsetProfile(SetHeadsetProfile { user, .. })

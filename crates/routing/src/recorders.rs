@@ -17,10 +17,10 @@ impl Topology {
         recorders
     }
 
-    /// Returns a copy for a headset, which needs no recorder and may not know that role.
-    pub fn omit_recorders(&self) -> Self {
+    /// Returns a copy for a headset, which needs neither and may not know those roles.
+    pub fn omit_recorders_and_bridges(&self) -> Self {
         let mut topology = self.clone();
-        topology.nodes.retain(|_, node| node.role != Role::Recorder);
+        topology.nodes.retain(|_, node| matches!(node.role, Role::Relay | Role::Control));
         topology
     }
 }

@@ -33,6 +33,7 @@ pub enum Role {
     Relay = 0,
     Control = 1,
     Recorder = 2,
+    Bridge = 3,
 }
 
 impl std::fmt::Display for Role {
@@ -41,6 +42,7 @@ impl std::fmt::Display for Role {
             Self::Relay => "relay",
             Self::Control => "control",
             Self::Recorder => "recorder",
+            Self::Bridge => "bridge",
         })
     }
 }

@@ -152,7 +152,10 @@ impl View {
             self.revision,
             route,
             right,
-            route.addresses_listener(self.user.id, is_member),
+            route.addresses_listener(
+                self.user.id,
+                is_member && !self.user.ignores_talker(route.talker),
+            ),
         )
     }
 

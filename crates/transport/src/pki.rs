@@ -60,6 +60,7 @@ pub fn format_identity(identity: Identity) -> String {
         Identity::Control(node) => format!("control-{node}{NAME_SUFFIX}"),
         Identity::Relay(node) => format!("relay-{node}{NAME_SUFFIX}"),
         Identity::Recorder(node) => format!("recorder-{node}{NAME_SUFFIX}"),
+        Identity::Bridge(node) => format!("bridge-{node}{NAME_SUFFIX}"),
         Identity::Headset { user, headset } => format!("headset-{user}-{headset}{NAME_SUFFIX}"),
     }
 }
@@ -70,6 +71,7 @@ pub fn parse_identity(name: &str) -> Option<Identity> {
         ("control", node) => Some(Identity::Control(NodeId(node.parse().ok()?))),
         ("relay", node) => Some(Identity::Relay(NodeId(node.parse().ok()?))),
         ("recorder", node) => Some(Identity::Recorder(NodeId(node.parse().ok()?))),
+        ("bridge", node) => Some(Identity::Bridge(NodeId(node.parse().ok()?))),
         ("headset", ids) => {
             let (user, headset) = ids.split_once('-')?;
             let (user, headset) = (UserId(user.parse().ok()?), HeadsetId(headset.parse().ok()?));

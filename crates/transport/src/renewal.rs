@@ -73,7 +73,7 @@ impl CheckRequest {
         match device {
             Identity::Relay(node) | Identity::Recorder(node) => self.nodes.contains(&node),
             Identity::Headset { user, headset } => self.headsets.contains(&(user, headset)),
-            Identity::Control(_) => false,
+            Identity::Control(_) | Identity::Bridge(_) => false,
         }
     }
 }

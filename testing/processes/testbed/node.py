@@ -1,4 +1,4 @@
-"""One control node, relay or recorder."""
+"""One control node, relay, recorder or bridge."""
 
 import glob
 import http.client
@@ -14,13 +14,13 @@ PORT, MONITORING_PORT = 7400, 9400
 
 
 class Node:
-    """A `name` that starts with `control-` or `recorder-` has that role. Any other is a relay."""
+    """`control-`, `recorder-` or `bridge-` at the start of `name` sets the role; else a relay."""
 
     def __init__(self, cluster, name, site, address):
         self.cluster, self.name, self.site = cluster, name, site
         self.address = self.monitoring_address = address
         prefix = name.split("-")[0]
-        self.role = prefix if prefix in ("control", "recorder") else "relay"
+        self.role = prefix if prefix in ("control", "recorder", "bridge") else "relay"
         self.directory = cluster.directory / "port" / name
         self.data_directory = self.directory / "data"
         self.runtime_directory = cluster.directory / "run" / name

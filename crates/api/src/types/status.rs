@@ -139,6 +139,8 @@ pub enum ProblemKind {
     RecorderDisconnected,
     /// A channel is set to be recorded, and the cluster has no recorder.
     NoRecorder,
+    /// A telephone or radio line carries nothing.
+    BridgeLineDead,
     /// Until the node restarts.
     DiskRepaired,
     /// Most of one relay's headsets went silent, while another relay of its site has headsets.

@@ -377,7 +377,7 @@ pub(super) fn build_response(
     Json(IssuedCredentials {
         version,
         ca_certificate,
-        topology: snapshot.topology.omit_recorders(),
+        topology: snapshot.topology.omit_recorders_and_bridges(),
         headsets,
     })
 }

@@ -3,6 +3,7 @@
 mod access;
 pub mod alerts;
 mod audit;
+mod bridges;
 mod changes;
 mod credentials;
 mod devices;
@@ -11,6 +12,7 @@ mod enrolments;
 mod evacuations;
 mod explain;
 mod history;
+mod lines;
 mod live;
 mod openid;
 mod person_timeline;
@@ -76,6 +78,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(access::build_router())
         .merge(alerts::build_router())
         .merge(audit::build_router())
+        .merge(bridges::build_router())
         .merge(changes::build_router())
         .merge(credentials::build_router())
         .merge(devices::build_router())
@@ -85,6 +88,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(evacuations::build_router())
         .merge(explain::build_router())
         .merge(history::build_router())
+        .merge(lines::build_router())
         .merge(live::build_router())
         .merge(openid::build_router())
         .merge(places::build_router())

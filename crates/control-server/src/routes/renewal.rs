@@ -33,7 +33,7 @@ async fn get_topology(server: Anonymous, Extension(peer): Extension<Peer>) -> Js
     let identity = require_certificate(&server, peer)?;
     require_member(snapshot, identity)?;
     Ok(Json(match identity {
-        Identity::Headset { .. } => snapshot.topology.omit_recorders(),
+        Identity::Headset { .. } => snapshot.topology.omit_recorders_and_bridges(),
         _ => (*snapshot.topology).clone(),
     }))
 }

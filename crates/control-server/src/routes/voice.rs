@@ -56,7 +56,7 @@ async fn start_voice(
         site: choose_site(&caller, &state)?,
         certificate: sign_request(user, headset)?,
         ca_certificate: policy.trusted.to_pem(),
-        topology: (*state.snapshot.topology).clone(),
+        topology: state.snapshot.topology.omit_recorders_and_bridges(),
         relays: describe_relays(&state),
     }))
 }

@@ -20,7 +20,12 @@ pub(super) fn check_certificates(state: &NodeState, problems: &mut Vec<Problem>)
     {
         match record.device.find_identity(&state.snapshot) {
             Some(Identity::Headset { .. }) => headset_expiries.push(record.expires_at_ms),
-            Some(Identity::Control(node) | Identity::Relay(node) | Identity::Recorder(node)) => {
+            Some(
+                Identity::Control(node)
+                | Identity::Relay(node)
+                | Identity::Recorder(node)
+                | Identity::Bridge(node),
+            ) => {
                 let (name, date) = (state.get_node_name(node), format_date(record.expires_at_ms));
                 let message = format!(
                     "The certificate of {name} is valid only until {date}. Check that it runs, and reaches the API."

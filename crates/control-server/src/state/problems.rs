@@ -44,10 +44,17 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
     super::unreached_relays::check_unreached_relays(state, &mut problems);
     // This remains of a headset outage once the relays have restarted.
     let has_sessions = nodes.iter().flat_map(|node| &node.load).any(|load| load.headset_count > 0);
-    if !has_sessions && state.snapshot.users.values().any(|user| !user.headsets.is_empty()) {
+    if !has_sessions
+        && state
+            .snapshot
+            .users
+            .values()
+            .any(|user| !user.headsets.is_empty() && user.line.is_none())
+    {
         let message = "Headsets are enrolled, but none is connected to a reachable relay.";
         problems.push(Problem::new(Kind::NoHeadsets, "cluster", message.into()));
     }
+    crate::bridges::status::check_lines(state, &mut problems);
     check_supervision(state, &mut problems);
     super::emergency_problems::check_emergencies(state, &mut problems);
     let losses = Vec::from_iter(state.iter_recent_losses(state.clock.get_time().as_millisecond()));

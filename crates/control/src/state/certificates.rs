@@ -27,9 +27,10 @@ pub struct DeviceId {
 impl From<Identity> for DeviceId {
     fn from(identity: Identity) -> Self {
         match identity {
-            Identity::Control(node) | Identity::Relay(node) | Identity::Recorder(node) => {
-                Self { user: None, id: node.0 }
-            }
+            Identity::Control(node)
+            | Identity::Relay(node)
+            | Identity::Recorder(node)
+            | Identity::Bridge(node) => Self { user: None, id: node.0 },
             Identity::Headset { user, headset } => Self { user: Some(user.0), id: headset.0 },
         }
     }

@@ -226,7 +226,9 @@ impl InverseBuilder<'_> {
         let absent = User::default();
         let [old, new] =
             [self.before, self.after].map(|side| side.users.get(&id).map(|user| &**user));
-        if old.unwrap_or(&absent).headsets != new.unwrap_or(&absent).headsets {
+        if old.unwrap_or(&absent).headsets != new.unwrap_or(&absent).headsets
+            || old.unwrap_or(&absent).line != new.unwrap_or(&absent).line
+        {
             return None;
         }
         let Some(old) = old else {

@@ -34,6 +34,9 @@ pub struct Arguments {
     /// The number of recorders of a new cluster, assigned to sites round-robin
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = RangedU64ValueParser::<usize>::new().range(0..=200))]
     recorders: usize,
+    /// Give a new cluster a bridge, or N of them, which takes SIP calls from this machine
+    #[arg(long, visible_alias = "bridges", value_name = "N", num_args = 0..=1, default_value_t = 0, default_missing_value = "1", value_parser = RangedU64ValueParser::<usize>::new().range(0..=16))]
+    bridge: usize,
     /// Add sample users and channels, and run simulated crews that talk
     #[cfg(feature = "testing")]
     #[arg(long)]
@@ -51,6 +54,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         relays_per_site: arguments.relays_per_site,
         control_node_count: arguments.control_nodes,
         recorder_count: arguments.recorders,
+        bridge_count: arguments.bridge,
     };
     let mut cluster = LocalCluster::start(&arguments.data_dir, size, &std::env::current_exe()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -91,5 +95,10 @@ fn print_instructions(cluster: &LocalCluster) {
     }
     let path = directory.join(CLUSTER_FILE_NAME);
     print_line(format_args!("  Command line: quayvox ctl --cluster {} status", path.display()));
+    for address in file.nodes.iter().filter_map(|node| node.sip_address) {
+        print_line(format_args!(
+            "  Softphone: sip:100@{address}, after `ctl line add Phone --extension 100 --channel CHANNEL`"
+        ));
+    }
     print_line("Press Ctrl-C to stop it.");
 }

@@ -25,7 +25,7 @@ where port.toml lists the sites, and has one [[nodes]] table per node:
   site = "north"
   address = "192.0.2.21:7401"
 
-A role is control, relay or recorder. Optional keys of a node: api_address, listen, api_listen, monitoring_listen, runtime_dir, workers."#;
+A role is control, relay, recorder or bridge. Optional keys of a node: api_address, listen, api_listen, monitoring_listen, runtime_dir, workers."#;
 
 /// Create a cluster's identity, once, and a directory for each of its nodes
 #[derive(clap::Args)]

@@ -1,5 +1,7 @@
 //! One module per subcommand.
 
+#[cfg(feature = "sound")]
+pub mod bridge;
 pub mod control;
 pub mod ctl;
 pub mod dev;

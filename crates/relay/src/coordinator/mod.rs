@@ -259,7 +259,7 @@ impl Coordinator {
                     self.accept_headset(now, handshake, (user, headset), &message)
                 }
                 Identity::Relay(node) => self.accept_peer(now, handshake, node, &message),
-                Identity::Control(_) | Identity::Recorder(_) => {}
+                Identity::Control(_) | Identity::Recorder(_) | Identity::Bridge(_) => {}
             }
         } else if let Some(&node) = self.peers.by_connection.get(&connection) {
             self.handle_peer_message(now, node, &message);

@@ -4,6 +4,7 @@ mod browser_users;
 mod calls;
 mod channels;
 mod devices;
+mod lines;
 mod nodes;
 mod patches;
 mod prepared;
@@ -99,6 +100,8 @@ pub enum OperationError {
     UnsupervisedMember { user: String, profile: Profile, channel: String },
     #[error("{target:?} is outside the sites of browser user {user:?}")]
     OutsideSites { user: String, target: String },
+    #[error("{0}")]
+    InvalidLine(String),
     #[error("user {0:?} is in another call")]
     Busy(String),
     #[error("user {0:?} has no such call")]
@@ -129,6 +132,11 @@ impl Snapshot {
             self.apply_operation(operation, &mut edits)
                 .map_err(|error| ApplyChangeError::Operation { index, error })
         })?;
+        if let Some(index) = operations.iter().rposition(Operation::affects_line_slots) {
+            self.check_line_addresses()
+                .map_err(|error| ApplyChangeError::Operation { index, error })?;
+            self.update_line_slots();
+        }
         if assigns_right_ids {
             edits.assign_ids(self);
         }
@@ -170,6 +178,8 @@ impl Snapshot {
             Operation::AddPatch(operation) => self.add_patch(&operation.channels),
             Operation::RemovePatch(operation) => self.remove_patch(operation),
             Operation::StartCall(operation) => self.start_call(operation),
+            Operation::SetLine(operation) => self.set_line(operation),
+            Operation::SetLineCall(operation) => self.set_line_call(operation),
             Operation::AnswerCall(operation) => self.answer_call(&operation.user),
             Operation::EndCall(operation) => self.end_named_call(&operation.user),
             Operation::PutBrowserUser(operation) => self.put_browser_user(operation, edits),

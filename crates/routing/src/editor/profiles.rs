@@ -61,7 +61,10 @@ impl Snapshot {
         } else if capabilities.safety_access != SafetyAccess::None {
             return Ok(());
         }
-        let heard_ids = self.iter_user_channels(user).flat_map(|channel| {
+        // A line's slot returns to this channel when its call ends.
+        let line_channel = (user.line.as_ref().and_then(|slot| slot.line.target.channel))
+            .and_then(|id| self.channels.get(&ChannelId(id)));
+        let heard_ids = self.iter_user_channels(user).chain(line_channel).flat_map(|channel| {
             std::iter::once(channel.id).chain(channel.patches.iter().map(|link| link.channel))
         });
         match heard_ids.map(|id| &self.channels[&id]).find(|channel| channel.safety_critical) {

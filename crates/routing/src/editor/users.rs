@@ -150,6 +150,7 @@ impl Snapshot {
     pub(super) fn add_headset(&mut self, operation: &AddHeadset) -> EditResult {
         let user = self.edit_user(self.resolve_user(&operation.user)?);
         let headset = HeadsetId(operation.headset);
+        user.refuse_line_slot()?;
         if user.headsets.contains(&headset) {
             return Err(OperationError::DuplicateHeadset { user: user.name.to_string(), headset });
         }
@@ -166,6 +167,7 @@ impl Snapshot {
     pub(super) fn revoke_headset(&mut self, operation: &RevokeHeadset) -> EditResult {
         let user = self.edit_user(self.resolve_user(&operation.user)?);
         let headset = HeadsetId(operation.headset);
+        user.refuse_line_slot()?;
         if !user.headsets.contains(&headset) {
             return Err(OperationError::UnknownHeadset { user: user.name.to_string(), headset });
         }

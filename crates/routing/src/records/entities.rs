@@ -47,6 +47,8 @@ pub(crate) struct UserRecord {
     badge_serial: u32,
     #[prost(uint64, optional, tag = 20)]
     edited_at: Option<u64>,
+    #[prost(message, optional, boxed, tag = 320)]
+    line: Option<Box<LineSlot>>,
     #[prost(enumeration = "Profile", tag = 280)]
     profile: i32,
     #[prost(message, repeated, tag = 281)]
@@ -173,6 +175,7 @@ impl From<&User> for UserRecord {
             holding_changed_at: user.holding_changed_at.0,
             call: user.call.map(|id| id.0),
             sites: user.sites.iter().map(|id| id.0).collect(),
+            line: user.line.as_deref().cloned().map(Box::new),
             profile: user.profile.into(),
             headset_profiles: (user.headset_profiles.iter())
                 .map(|&(id, profile)| HeadsetProfileRecord {
@@ -208,6 +211,7 @@ impl From<&UserRecord> for User {
             holding_changed_at: Version(record.holding_changed_at),
             call: record.call.map(ChannelId),
             sites: record.sites.iter().copied().map(SiteId).collect(),
+            line: record.line.clone().map(Into::into),
             profile: record.profile(),
             headset_profiles: (record.headset_profiles.iter())
                 .map(|record| (HeadsetId(record.headset), record.profile()))

@@ -6,6 +6,7 @@ mod capabilities;
 mod changes;
 mod content;
 mod limits;
+mod lines;
 mod prepared;
 mod properties;
 mod right_ids;

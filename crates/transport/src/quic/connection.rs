@@ -136,7 +136,7 @@ impl Connection {
     /// and snapshots must not. A client that is connecting to a relay may be a headset.
     pub fn is_best_effort(&self, now: LocalTime, context: &Context) -> bool {
         let is_between_nodes = match context.identity {
-            Identity::Control(_) | Identity::Recorder(_) => true,
+            Identity::Control(_) | Identity::Recorder(_) | Identity::Bridge(_) => true,
             Identity::Relay(_) => !self.is_headset && !self.is_accepting(),
             Identity::Headset { .. } => false,
         };

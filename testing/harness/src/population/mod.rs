@@ -165,7 +165,7 @@ impl Population {
 
     pub fn get_node_endpoint(&self, node_index: usize) -> Endpoint {
         let kind = match self.nodes[node_index].role {
-            NodeRole::Control | NodeRole::Recorder => EndpointKind::Control,
+            NodeRole::Control | NodeRole::Recorder | NodeRole::Bridge => EndpointKind::Control,
             NodeRole::Relay => EndpointKind::Relay { node_index },
         };
         Endpoint { site: self.nodes[node_index].site, kind }

@@ -321,6 +321,7 @@ impl Scenario {
         let relay_count = self.cluster.sites * self.cluster.relays_per_site;
         match role {
             Some(NodeRole::Control) => self.cluster.control_nodes,
+            Some(NodeRole::Bridge) => 0,
             Some(NodeRole::Relay) => relay_count,
             Some(NodeRole::Recorder) => self.cluster.sites * self.cluster.recorders_per_site,
             None => {

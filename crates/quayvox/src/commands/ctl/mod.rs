@@ -11,6 +11,7 @@ mod devices;
 mod enrolments;
 mod evacuations;
 mod history;
+mod lines;
 mod node_enrolment;
 mod nodes;
 mod output;
@@ -106,10 +107,13 @@ enum Command {
     /// Post emergencies, evacuations and problems to other systems
     #[command(subcommand, after_help = "Example:\n  quayvox ctl webhook list")]
     Webhook(webhooks::WebhookCommand),
+    /// Manage a bridge's telephone and radio lines, and dial or drop calls
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl line list")]
+    Line(lines::LineCommand),
     /// Manage sites
     #[command(subcommand, after_help = "Example:\n  quayvox ctl site add North")]
     Site(sites::SiteCommand),
-    /// Add, drain, replace and remove relays, recorders and control nodes
+    /// Add, drain, replace and remove nodes
     #[command(subcommand, after_help = "Example:\n  quayvox ctl node drain north-1 --wait")]
     Node(nodes::NodeCommand),
     #[command(flatten)]
@@ -158,6 +162,7 @@ fn check_preconditions(command: &Command, options: &GlobalOptions) -> anyhow::Re
         | Command::Schedule(schedules::ScheduleCommand::Add { .. })
         | Command::Recovery(_)
         | Command::Enrolment(_)
+        | Command::Line(_)
         | Command::Ca(_)
         | Command::Evacuation(_)
         | Command::Place(_)
@@ -198,6 +203,7 @@ async fn dispatch_command(
         Command::Webhook(command) => webhooks::run_command(command, &context?).await,
         Command::Evacuation(command) => evacuations::run_command(command, &context?).await,
         Command::Place(command) => places::run_command(command, &context?).await,
+        Command::Line(command) => lines::run_command(command, &context?).await,
         Command::Site(command) => sites::run_command(command, &context?).await,
         Command::Node(command) => nodes::run_command(command, context, is_json).await,
         Command::Recovery(command) => recovery::run_command(command, &context?).await,

@@ -24,7 +24,7 @@ pub enum NodeCommand {
         quayvox ctl node add north-3 --role relay --site North --address 10.1.0.13:7400")]
     Add {
         name: String,
-        /// relay, control or recorder
+        /// relay, control, recorder or bridge
         #[arg(long, value_parser = parse_role)]
         role: Role,
         /// The node's site

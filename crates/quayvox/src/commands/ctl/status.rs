@@ -60,6 +60,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     let format_load = |role, load: &NodeLoad| match role {
         Role::Control => format!("{} requests/s", load.requests_per_s),
         Role::Recorder => "-".into(),
+        Role::Bridge => format!("{} calls and radios", load.headset_count),
         Role::Relay => format!(
             "{} headsets, {} primary, {} datagrams/s",
             load.headset_count, load.listener_count, load.sent_datagrams_per_s

@@ -1,0 +1,2 @@
+mod half_duplex;
+mod lease;

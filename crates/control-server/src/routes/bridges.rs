@@ -1,0 +1,71 @@
+//! The endpoints that a bridge calls with its own certificate. None needs a majority.
+
+use axum::Extension;
+use quayvox_api::types::*;
+use quayvox_protocol::transport::Identity;
+use quayvox_routing::{HeadsetId, NodeId};
+
+use super::credentials::require_member;
+use super::prelude::*;
+use super::renewal::sign_request;
+use crate::Server;
+use crate::bridges::{build_directory, compute_directory_digest};
+use crate::http::Peer;
+
+const MAX_CERTIFICATE_COUNT: usize = 256;
+
+pub fn build_router() -> ApiRouter {
+    ApiRouter::new().routes(routes!(report_bridge)).routes(routes!(certify_slots))
+}
+
+fn require_bridge(server: &Server, state: &NodeState, peer: Peer) -> HttpResult<NodeId> {
+    let Some(identity @ Identity::Bridge(node)) = server.authorities.authenticate_peer(peer) else {
+        return Err(HttpError::new(ErrorCode::Forbidden, "this needs a bridge's credentials"));
+    };
+    require_member(&state.snapshot, identity).map(|()| node)
+}
+
+/// Report a bridge's calls, and get its lines and this node's votes; needs its TLS client certificate
+#[utoipa::path(post, path = "/v1/bridge/report", security(()), request_body = Object,
+    responses((status = OK, body = Object)))]
+async fn report_bridge(
+    server: Anonymous,
+    Extension(peer): Extension<Peer>,
+    Json(report): Json<BridgeReport>,
+) -> JsonResult<BridgeUpdate> {
+    let state = server.control.get_state();
+    let bridge = require_bridge(&server, &state, peer)?;
+    let is_outdated = report.directory_digest != compute_directory_digest(&state.snapshot);
+    Ok(Json(BridgeUpdate {
+        votes: state.bridges.record_report(bridge, report),
+        revision: state.snapshot.revision,
+        directory: is_outdated.then(|| build_directory(&state.snapshot)),
+    }))
+}
+
+/// Certify a bridge's key for the slots of lines; needs its TLS client certificate
+#[utoipa::path(post, path = "/v1/bridge/certificates", security(()), request_body = Object,
+    responses((status = OK, body = Object)))]
+async fn certify_slots(
+    server: Anonymous,
+    Extension(peer): Extension<Peer>,
+    Json(request): Json<SlotCertificateRequest>,
+) -> JsonResult<SlotCertificates> {
+    let state = server.control.get_state();
+    let headset = HeadsetId(require_bridge(&server, &state, peer)?.0);
+    let count = request.users.len();
+    if count > MAX_CERTIFICATE_COUNT {
+        let message =
+            format!("users must have at most {MAX_CERTIFICATE_COUNT} entries, got {count}");
+        return Err(HttpError::invalid(message));
+    }
+    let policy = server.authorities.get_policy(&state.snapshot.topology);
+    let is_slot = |id: &_| state.snapshot.users.get(id).is_some_and(|user| user.line.is_some());
+    let certificates = request.users.iter().copied().filter(is_slot).map(|user| {
+        let identity = Identity::Headset { user, headset };
+        let issuer = policy.select_issuer(identity);
+        Ok((user, sign_request(&server, issuer, &request.certificate_request, identity)?))
+    });
+    let certificates = tokio::task::block_in_place(|| certificates.collect::<HttpResult<_>>())?;
+    Ok(Json(SlotCertificates { ca_certificate: policy.trusted.to_pem(), certificates }))
+}

@@ -106,3 +106,8 @@ On real processes, over 150 s, an idle headset sends 3.36 datagrams a second wit
 - For 60 s after a relay's stall, its notice takes 160 ms, not 60.
 - `drain-crash` is within 200 ms in 17 of 24 seeds, and takes up to 360 ms.
 - With over 32 active relays at other sites, a survivor lacks trunks to some, and their speech resumes after 0.3 to 0.5 s.
+
+## The link alarm after a short roam
+
+The alarm counts 1 s from the latest pong, which can be 0.33 s older than the outage. A roam of 0.7 s could therefore raise it after the link had returned, between two pings 160 ms apart.
+A timeout of 1.33 s removed those alarms, and delayed every true one; `tools.promise_check` failed on that. The timeout is 1 s again, and during an outage the primary's ping interval is at most half of the time left.

@@ -363,6 +363,7 @@ impl Connections {
             let others = self.compare_paths(now, index);
             let has_lost_relay = self.has_been_balanced
                 && (self.primary == Some(self.sessions[index].node) || !self.has_live_session(now));
+            let alarm_at = self.last_pong_at.map(|time| time + self.get_link_timeout());
             let session = &mut self.sessions[index];
             let is_primary = self.primary == Some(session.node);
             let regular_at =
@@ -392,6 +393,10 @@ impl Connections {
                 others.is_failure_reported,
                 &mut self.rng,
             );
+            // An outage that ends just before the link timeout must raise no alarm.
+            if let Some(alarm_at) = alarm_at.filter(|time| detects_return && now < *time) {
+                timeout = timeout.min(((alarm_at - now) / 2).max(PROBE_INTERVAL / 2));
+            }
             // A slow attachment shows a queue on the line, which quick retries would prolong.
             if session.site != self.sites.site && !session.path.is_synchronized() {
                 timeout =

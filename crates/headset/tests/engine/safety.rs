@@ -36,6 +36,17 @@ fn the_link_alarm_sounds_within_1100_ms_of_losing_either_direction_and_repeats()
 }
 
 #[test]
+fn the_link_alarm_sounds_within_1_s_of_a_cut_at_any_time_between_two_pings() {
+    for offset_millis in (0..700).step_by(50) {
+        let mut testbed = Testbed::start(1);
+        testbed.advance_millis(2000 + offset_millis);
+        testbed.set_link_state(0, LinkState::Down);
+        testbed.advance_millis(1005);
+        assert_eq!(testbed.get_alarms(0), [Cue::LinkLost], "offset_millis is {offset_millis}");
+    }
+}
+
+#[test]
 fn the_link_alarm_sounds_if_no_relay_is_ever_reached() {
     let mut testbed = Testbed::start(1);
     testbed.restart_client(0);

@@ -39,3 +39,8 @@ before and after. Switching off the longer hold, the outage rules or the hidden-
 
 At a muster of 200, one seed in six played under 97%: the one talker's batches collided, and a saturated cell has no NACKs. That talker sends only 12 datagrams a second, so it
 now sends each to both relays. Repeating the previous batch instead would come 80 ms late.
+
+## A single priority frame rides with its successor
+
+In a muster of 200 the talker's level moves between congested and saturated. While congested it sent each frame once, with no NACK, and each collision cost all 199 listeners that frame.
+The frame now also rides in the next datagram, which adds bytes and no datagram. Played, simulated: before 96.6-100% (mean 98.8, 18 seeds); after 98.9-100% (mean 99.8, 30 seeds).

@@ -20,7 +20,7 @@ impl Coordinator {
         paces: &mut BTreeMap<ConnectionId, Pace>,
     ) -> impl Iterator<Item = ChannelId> + use<> {
         let changes = self.alert_routes.rebuild_channels(routes);
-        changes.channels.iter().for_each(|id| self.channels.mark_dirty(*id, true));
+        changes.channels.iter().for_each(|id| self.channels.mark_outdated(*id, true));
         for connection in changes.users.iter().flat_map(|id| self.sessions.iter_connections(*id)) {
             // Alert channels leave at once at any pace, unless they accompany a view.
             paces.entry(connection).or_insert(Pace::Paced);

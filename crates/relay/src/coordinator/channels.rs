@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_protocol::trunk::Availability;
-use quayvox_routing::{Affected, Channel, ChannelId, Snapshot, UserId};
-use smallvec::{Array, SmallVec};
+use quayvox_routing::{Affected, ChannelId, NodeId, SiteId, Snapshot, UserId};
 
 use super::Coordinator;
+use super::audience::{Audience, MemberTable};
 use super::peers::Scope;
+use super::presence::PresenceTable;
 use super::reachability::{ChannelReports, Recipient};
 use super::timers::Timer;
-use crate::worker::{Destinations, Instruction, SpeechClass, TRUNK_WORKER, iter_worker_indices};
+use crate::worker::{Destinations, Instruction, TRUNK_WORKER, iter_worker_indices};
 
 /// A refresh visits every member, so changes to a larger channel are batched.
 const MAX_IMMEDIATE_MEMBER_COUNT: usize = 256;
@@ -27,6 +27,8 @@ const MAX_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub(super) struct TrackedChannel {
     destinations: Destinations,
+    /// `None` after a change of the routes.
+    members: Option<MemberTable>,
     /// This relay's listeners.
     pub listeners: BTreeMap<ConnectionId, Recipient>,
     /// The sessions that have left since the last refresh, each of which gets a final report.
@@ -59,15 +61,23 @@ impl Channels {
             self.dirty.insert(channel);
         }
     }
-}
 
-#[derive(Default)]
-pub(super) struct Audience {
-    destinations: Destinations,
-    /// In id order.
-    pub reachable_members: Vec<(UserId, Availability)>,
-    pub partitioned_sites: BTreeSet<u32>,
-    pub unknown_sites: BTreeSet<u32>,
+    /// Like `mark_dirty`, after a change of the routes.
+    pub fn mark_outdated(&mut self, channel: ChannelId, has_site_member: bool) {
+        self.tracked.entry(channel).and_modify(|tracked| tracked.members = None);
+        self.mark_dirty(channel, has_site_member);
+    }
+
+    /// Copies the attachments of `user`, a member of `channel`.
+    pub fn update_member(&mut self, channel: ChannelId, user: UserId, presence: &PresenceTable) {
+        let members = self.tracked.get_mut(&channel).and_then(|tracked| tracked.members.as_mut());
+        members.into_iter().for_each(|members| members.update_attachments(user, presence));
+    }
+
+    pub fn remove_attachments(&mut self, node: NodeId) {
+        let tables = self.tracked.values_mut().filter_map(|tracked| tracked.members.as_mut());
+        tables.for_each(|members| members.remove_attachments(node));
+    }
 }
 
 impl Coordinator {
@@ -113,17 +123,20 @@ impl Coordinator {
         let patched = BTreeSet::from_iter(affected.iter_patched_channels(snapshot));
         let channels = BTreeSet::from_iter(affected.channels.iter().chain(&patched).copied());
         for &channel in &channels {
-            self.channels.mark_dirty(channel, patched.contains(&channel));
+            self.channels.mark_outdated(channel, patched.contains(&channel));
         }
         for id in &affected.users {
-            let presence = self.compute_presence(*id, Scope::Remote);
-            let Some(user) = presence.and_then(|_| snapshot.users.get(id)) else { continue };
-            for channel in snapshot
-                .collect_heard_channels(user)
-                .iter()
-                .filter(|channel| channels.contains(channel))
-            {
-                self.channels.mark_dirty(*channel, true);
+            let Some(user) = snapshot.users.get(id) else { continue };
+            let is_on_site = self.compute_presence(*id, Scope::Remote).is_some();
+            let previous = self.snapshot.as_ref().and_then(|previous| previous.users.get(id));
+            let has_new_site = previous.is_some_and(|previous| previous.site != user.site);
+            if is_on_site || has_new_site {
+                let heard = snapshot.collect_heard_channels(user).into_iter();
+                for channel in heard.chain(self.alert_routes.get_slices(*id).iter_ids()) {
+                    if has_new_site || channels.contains(&channel) {
+                        self.channels.mark_outdated(channel, is_on_site);
+                    }
+                }
             }
         }
     }
@@ -134,12 +147,16 @@ impl Coordinator {
     }
 
     pub(super) fn refresh_dirty_channels(&mut self, now: LocalTime) {
+        if self.channels.dirty.is_empty() {
+            return;
+        }
+        let unknown_sites = self.collect_unknown_sites();
         while let Some(id) = self.channels.dirty.pop_first() {
             if self.count_members(id) > MAX_IMMEDIATE_MEMBER_COUNT {
                 self.channels.deferred.insert(id);
                 self.schedule_channel_refresh(now);
             } else {
-                self.refresh_channel(now, id);
+                self.refresh_channel(now, id, &unknown_sites);
             }
         }
     }
@@ -158,23 +175,33 @@ impl Coordinator {
         if std::mem::take(&mut self.channels.is_all_deferred) {
             self.channels.deferred.extend(self.channels.tracked.keys());
         }
-        let mut interval = Duration::ZERO;
+        let (mut interval, unknown_sites) = (Duration::ZERO, self.collect_unknown_sites());
         while let Some(id) = self.channels.deferred.pop_first() {
             interval += REFRESH_INTERVAL_PER_MEMBER * self.count_members(id) as u32;
-            self.refresh_channel(now, id);
+            self.refresh_channel(now, id, &unknown_sites);
         }
         self.channels.next_batch_at = now + interval.min(MAX_REFRESH_INTERVAL);
     }
 
-    fn refresh_channel(&mut self, now: LocalTime, id: ChannelId) {
+    fn refresh_channel(&mut self, now: LocalTime, id: ChannelId, unknown_sites: &BTreeSet<SiteId>) {
         let Some(snapshot) = &self.snapshot else { return };
-        let channel = snapshot.channels.get(&id);
-        let audience =
-            channel.map(|channel| self.locate_audience(snapshot, channel)).unwrap_or_default();
-        self.channels.tracked.entry(id).or_default();
+        let mut members = self.channels.tracked.entry(id).or_default().members.take();
+        let audience = snapshot.channels.get(&id).map_or_else(Audience::default, |channel| {
+            let copy_members = || MemberTable::new(snapshot, channel, &self.presence);
+            debug_assert!(
+                members.as_ref().is_none_or(|members| *members == copy_members()),
+                "channel {id} has changed without a call of mark_outdated or update_member"
+            );
+            let table = members.take().unwrap_or_else(copy_members);
+            let audience = self.locate_audience((snapshot, channel), &table, unknown_sites);
+            // A member whose view is full does not list a patched channel, and would not update it.
+            members = channel.patches.is_empty().then_some(table);
+            audience
+        });
         self.refresh_reports(now, id, &audience);
         let (tracked, mut destinations) =
             (self.channels.tracked.entry(id).or_default(), audience.destinations);
+        tracked.members = members;
         for connection in tracked.listeners.keys() {
             destinations.worker_mask |= 1 << self.sessions.by_connection[connection].address.worker;
         }
@@ -196,69 +223,5 @@ impl Coordinator {
         if is_unused {
             self.channels.tracked.remove(&id);
         }
-    }
-
-    fn locate_audience(&self, snapshot: &Snapshot, channel: &Channel) -> Audience {
-        let mut audience = Audience::default();
-        let destinations = &mut audience.destinations;
-        destinations.class = match (channel.safety_critical, channel.priority) {
-            (true, _) => SpeechClass::SafetyCritical,
-            (false, true) => SpeechClass::Priority,
-            (false, false) => SpeechClass::Ordinary,
-        };
-        let mut members = Vec::from_iter(snapshot.iter_audience(channel));
-        members.sort_unstable();
-        members.dedup();
-        let unknown_sites = self.collect_unknown_sites();
-        for member in members {
-            // The home site always gets the frames, so speech does not wait for its presence.
-            if let Some(site) = snapshot.users.get(&member).and_then(|user| user.site) {
-                insert_sorted(&mut destinations.remote_sites, site);
-            }
-            let (mut availability, mut partitioned_site) = (Availability::Unreachable, None);
-            for attachment in self.presence.get_attachments(member) {
-                let Some(peer) = self.peers.by_node.get(&attachment.node) else {
-                    availability = availability.max(attachment.availability);
-                    continue;
-                };
-                let is_up = peer.state.is_up || self.presence.is_paused(attachment.node);
-                availability = availability.max(attachment.get_availability(is_up));
-                if peer.scope == Some(Scope::Mesh) {
-                    insert_sorted(&mut destinations.mesh_peers, attachment.node);
-                } else {
-                    insert_sorted(&mut destinations.remote_sites, peer.site);
-                    if attachment.availability.can_hear()
-                        && !peer.state.is_up
-                        && !self.presence.starting_trunks.contains_key(&attachment.node)
-                        && !self.peers.is_site_up(peer.site)
-                    {
-                        partitioned_site = Some(peer.site.0);
-                    }
-                }
-            }
-            if availability > Availability::Unreachable {
-                audience.reachable_members.push((member, availability));
-            } else if (partitioned_site.is_some() || !unknown_sites.is_empty())
-                && let Some(user) = snapshot.users.get(&member)
-            {
-                let ids = channel.patches.iter().map(|link| link.channel).chain([channel.id]);
-                let mut channels = ids.filter_map(|id| snapshot.channels.get(&id));
-                if channels.any(|channel| !user.is_monitoring(channel)) {
-                    audience.partitioned_sites.extend(partitioned_site);
-                    let sites = unknown_sites
-                        .iter()
-                        .filter(|site| user.site.is_none_or(|home| home == **site));
-                    audience.unknown_sites.extend(sites.map(|site| site.0));
-                }
-            }
-        }
-        destinations.remote_sites.retain(|site| Some(*site) != self.peers.own_site);
-        audience
-    }
-}
-
-fn insert_sorted<A: Array<Item: Ord>>(set: &mut SmallVec<A>, value: A::Item) {
-    if let Err(index) = set.binary_search(&value) {
-        set.insert(index, value);
     }
 }

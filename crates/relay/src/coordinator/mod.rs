@@ -10,6 +10,7 @@ mod alert_sessions;
 mod alert_table;
 mod alerts;
 mod announcements;
+mod audience;
 mod backoff;
 mod catch_up;
 mod channels;

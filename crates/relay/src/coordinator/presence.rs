@@ -291,6 +291,7 @@ impl Coordinator {
                 attachments.retain(|attachment| attachment.node != node);
                 !attachments.is_empty()
             });
+            self.channels.remove_attachments(node);
             self.invalidate_presence(now);
         }
     }
@@ -322,6 +323,7 @@ impl Coordinator {
         for channel in
             snapshot.collect_heard_channels(user).into_iter().chain(alert_channels.iter_ids())
         {
+            self.channels.update_member(channel, user.id, &self.presence);
             self.channels.mark_dirty(channel, is_on_site);
         }
     }

@@ -11,7 +11,7 @@ use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{ChannelId, Revision};
 
 use super::Coordinator;
-use super::channels::Audience;
+use super::audience::Audience;
 use super::member_log::{Extent, MemberLog};
 use super::presence::has_newer_lineage;
 use super::sessions::AttachedSession;

@@ -25,6 +25,7 @@ import { createBoardPage } from "./pages/board.js";
 import { createClusterPage } from "./pages/cluster.js";
 import { createDevicePage } from "./pages/devices.js";
 import { createEvacuationPage } from "./pages/evacuation.js";
+import { createGuestPage } from "./pages/guests.js";
 import { createHistoryPage } from "./pages/history.js";
 import { createIncidentPage } from "./pages/incidents.js";
 import { createPeoplePage } from "./pages/people.js";
@@ -45,6 +46,7 @@ const PAGES = {
   Rosters: createRosterPage,
   People: createPeoplePage,
   Devices: createDevicePage,
+  Guests: createGuestPage,
   Audit: createAuditPage,
   Incidents: createIncidentPage,
   Reports: createHistoryPage,

@@ -10,7 +10,7 @@ const LOST_LINKS = ["", "first link down", "second link down", "one link down"];
 /** @typedef {{id: number, name: string, searchText: string, site: number | null}} Entity */
 /** @typedef {{number?: string, device?: string, call_with?: number}} UserDetails */
 /** @typedef {Entity & {muted: boolean, dispatcher: boolean, isBrowser: boolean, details: UserDetails, channels: number[], listenOnly: number[]}} User */
-/** @typedef {Entity & {priority: boolean, safetyCritical: boolean, recorded: boolean, evacuation: boolean, patches: number[], members: Set<User>}} Channel */
+/** @typedef {Entity & {priority: boolean, safetyCritical: boolean, recorded: boolean, evacuation: boolean, allowsPages: boolean, patches: number[], members: Set<User>}} Channel */
 /** @typedef {{site: number, poorLink: boolean, lostLink: string, powerSave: boolean, deviceFault: string, talkChannel: number | null}} Presence */
 
 export const store = {
@@ -46,6 +46,7 @@ export const unassigned = /** @type {Channel} */ ({
   safetyCritical: false,
   recorded: false,
   evacuation: false,
+  allowsPages: false,
   patches: [],
   members: new Set(),
 });
@@ -171,6 +172,7 @@ export function applyMessage(message) {
       safetyCritical: !!(flags & 2),
       recorded: !!(flags & 4),
       evacuation: !!(flags & 8),
+      allowsPages: !!(flags & 16),
       patches: patches ?? [],
       members,
     });

@@ -159,7 +159,8 @@ fn build_channel_row(channel: &Arc<Channel>) -> ChannelRow {
     let flags = u8::from(channel.priority)
         | u8::from(channel.safety_critical) << 1
         | u8::from(channel.recorded) << 2
-        | u8::from(channel.evacuation) << 3;
+        | u8::from(channel.evacuation) << 3
+        | u8::from(channel.allows_pages) << 4;
     let patched = channel.patches.iter().map(|link| link.channel).collect();
     ChannelRow(channel.id, channel.name.clone(), channel.site, flags, patched)
 }

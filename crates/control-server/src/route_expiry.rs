@@ -1,5 +1,5 @@
 //! Ends, on the leader, the routes that their owners can no longer end: a call whose headsets have
-//! both gone, and the voice of an expired console session.
+//! both gone, the voice of an expired console session, and an expired user.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -86,9 +86,11 @@ pub async fn expire_routes(server: Arc<Server>) {
         if !state.status.is_leader() {
             continue;
         }
-        let endings = state.derive_voice_endings(server.control.get_time().as_millisecond());
+        let time_ms = server.control.get_time().as_millisecond();
+        let endings = state.derive_voice_endings(time_ms);
         let voices = (!endings.is_empty()).then_some(Command::EndVoices(()));
-        for command in calls.map(Command::Change).into_iter().chain(voices) {
+        let changes = calls.into_iter().chain(state.derive_expired_removals(time_ms));
+        for command in changes.map(Command::Change).chain(voices) {
             let request = Request::new(quayvox_api::generate_key(), command);
             let request = Request { actor: ACTOR.into(), ..request };
             if let Err(error) = server.control.submit_request(request).await {

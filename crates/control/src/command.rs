@@ -49,7 +49,7 @@ pub struct Request {
     pub availability: Option<Availability>,
     #[prost(
         oneof = "Command",
-        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83, 110, 120, 121, 220, 221, 240, 241"
+        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83, 110, 120, 121, 220, 221, 240, 241, 280"
     )]
     pub command: Option<Command>,
 }
@@ -151,6 +151,9 @@ pub enum Command {
     /// Gives the request's sign-in session a headset of its account's browser user.
     #[prost(message, tag = 81)]
     StartVoice(StartVoice),
+    /// From rules version 4.
+    #[prost(message, tag = 280)]
+    AddGuest(Box<crate::AddGuest>),
     /// Applies [`crate::State::derive_voice_endings`].
     #[prost(message, tag = 82)]
     EndVoices(()),

@@ -3,6 +3,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod commands;
+mod qr_code;
 mod standard_streams;
 
 use std::process::ExitCode;

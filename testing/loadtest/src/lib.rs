@@ -21,7 +21,7 @@ mod worker;
 use std::path::Path;
 
 pub use coordinator::LoadtestOptions;
-pub use demo::DemoCrews;
+pub use demo::{DemoCrews, create_demo_link};
 use quayvox_harness::Report;
 use tokio::signal::unix::{SignalKind, signal};
 pub use worker::MachineOptions;

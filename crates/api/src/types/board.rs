@@ -61,7 +61,8 @@ pub struct BoardMessage {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub sites: Option<BTreeMap<SiteId, Arc<str>>>,
-    /// `[id, name, site, flags]`; flags: 1 priority, 2 safety-critical, 4 recorded, 8 evacuation.
+    /// `[id, name, site, flags]`; flags: 1 priority, 2 safety-critical, 4 recorded, 8 evacuation,
+    /// 16 allows pages.
     /// A patched channel has one more element: the ids of the other channels of its patch.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<Value>>)]

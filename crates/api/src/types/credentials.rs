@@ -112,6 +112,8 @@ pub struct PendingEnrolment {
 pub struct EnrolledHeadset {
     pub user: String,
     pub headset: HeadsetId,
+    #[serde(default)]
+    pub profile: quayvox_routing::Profile,
     /// The creator issued the headset's credentials or its enrolment token.
     #[serde(flatten)]
     pub origin: super::Origin,

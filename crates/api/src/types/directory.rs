@@ -1,7 +1,7 @@
 //! Users and channels.
 
 use jiff::Timestamp;
-use quayvox_routing::{ChannelId, HeadsetId, UserId, Version};
+use quayvox_routing::{ChannelId, HeadsetId, Profile, UserId, Version};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -57,6 +57,9 @@ pub struct UserDetails {
     /// The voice of a console account.
     #[serde(default)]
     pub browser: bool,
+    /// `standard` for staff; otherwise `guest`, `line` or `announcement`.
+    #[serde(default)]
+    pub profile: Profile,
     pub site: Option<String>,
     pub dispatcher: bool,
     pub muted: bool,
@@ -96,6 +99,9 @@ pub struct ChannelDetails {
     pub evacuation: bool,
     #[serde(default)]
     pub recorded: bool,
+    /// Workers' pages may speak here although it is safety-critical.
+    #[serde(default)]
+    pub allows_pages: bool,
     /// The other channels of its patch.
     #[serde(default)]
     pub patched_with: Vec<String>,

@@ -13,6 +13,7 @@ import {
   formatTime,
 } from "../dom.js";
 import { createNameList, showDialog, showMessage, showSecret } from "../forms.js";
+import { enrolPhone } from "../page_link.js";
 import { foldCase, getSiteName, store } from "../store.js";
 
 /** @typedef {ReturnType<typeof createDialogSubmitter>} Submitter */
@@ -95,6 +96,9 @@ export function showChannelDialog(channel) {
     createCheckbox("Evacuation: louder than all other speech", "evacuation", channel?.evacuation),
     session.role === "admin" &&
       createCheckbox("Recorded: its members are told", "recorded", channel?.recorded),
+    session.role === "admin" &&
+      channel?.safetyCritical &&
+      createCheckbox("Workers' phones may speak, despite their delay", "pages", channel.allowsPages),
     channel &&
       createRow(
         createRemovalButton(submitFromDialog, {
@@ -110,7 +114,7 @@ export function showChannelDialog(channel) {
     channel ? "Edit channel" : "Add channel",
     fields,
     "Save",
-    ({ name, site, priority, safety, evacuation, recorded }) => {
+    ({ name, site, priority, safety, evacuation, recorded, pages }) => {
       if (evacuation && previous?.priority && !priority)
         throw new Error(
           "An evacuation channel always has priority. Untick Evacuation too, or keep Priority.",
@@ -126,8 +130,13 @@ export function showChannelDialog(channel) {
       if (!channel || !previous)
         return submitAddition({ summary: `Add channel ${name}` }, [{ op: "add_channel", ...values }]);
       const edited = selectEditedValues(values, previous);
-      const operation = { op: "update_channel", channel: channel.name, ...edited };
-      return edited && submitFromDialog({ summary: `Edit channel ${name}` }, [operation]);
+      const hasPageEdit =
+        session.role === "admin" && previous.safetyCritical && !!pages !== previous.allowsPages;
+      const operations = [
+        ...(hasPageEdit ? [{ op: "allow_pages", channel: channel.name, allowed: !!pages }] : []),
+        ...(edited ? [{ op: "update_channel", channel: channel.name, ...edited }] : []),
+      ];
+      return operations.length > 0 && submitFromDialog({ summary: `Edit channel ${name}` }, operations);
     },
   );
 }
@@ -213,13 +222,21 @@ function createUserActions({ id, name: user }, { headsets, has_badge }, submitFr
       isPermanent: true,
     }),
   ]);
-  const enrolButton = createButton("Enrol a headset", async () => {
-    // Another person may have the former name by now.
-    const name = store.users.get(id)?.name;
-    if (!name) return showMessage("Not enrolled", `${user} has been removed.`);
-    await showEnrolmentToken(`Enrol a headset for ${name}`, name);
-    if (!enrolButton.form?.dataset.edited) enrolButton.closest("dialog")?.close();
-  });
+  /** @type {(label: string, enrol: (name: string) => Promise<void>) => HTMLElement} */
+  const createEnrolButton = (label, enrol) => {
+    const button = createButton(label, async () => {
+      // Another person may have the former name by now.
+      const name = store.users.get(id)?.name;
+      if (!name) return showMessage("Not enrolled", `${user} has been removed.`);
+      await enrol(name);
+      if (!button.form?.dataset.edited) button.closest("dialog")?.close();
+    });
+    return button;
+  };
+  const enrolButtons = [
+    createEnrolButton("Enrol a headset", (name) => showEnrolmentToken(`Enrol a headset for ${name}`, name)),
+    createEnrolButton("Enrol a phone", enrolPhone),
+  ];
   const removeButton = createRemovalButton(submitFromDialog, {
     label: "Remove user",
     subject: user,
@@ -229,6 +246,6 @@ function createUserActions({ id, name: user }, { headsets, has_badge }, submitFr
   });
   return [
     createTable(["Headset", ""], rows, "No headset is enrolled."),
-    createRow(enrolButton, removeButton),
+    createRow(...enrolButtons, removeButton),
   ];
 }

@@ -17,6 +17,7 @@ import {
 } from "../dom.js";
 import { showConfirmation, showDialog, showSecret } from "../forms.js";
 import { LiveTable } from "../live_list.js";
+import { enrolPhone } from "../page_link.js";
 import { releaseLayout } from "../pointer.js";
 import { Poller } from "../poller.js";
 import { canChangeEntity, compareNames, store } from "../store.js";
@@ -107,6 +108,7 @@ function createActions({ label, holder, enrolled }, getVersion) {
           }),
         )
       : createButton("Enrol", () => showEnrolmentToken(`Enrol ${label}`, label)),
+    !enrolled && createButton("QR code", () => enrolPhone(label)),
     createConfirmedButton("Remove", permanence, (summary, version) =>
       submitChange({ summary, isPermanent: true }, [{ op: "remove_user", user: label }], version),
     ),

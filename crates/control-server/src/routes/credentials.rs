@@ -25,8 +25,8 @@ use crate::authorities::TrustPolicy;
 use crate::secrets::RequestSecret;
 use crate::state::NodeState;
 
-const DEFAULT_TOKEN_LIFETIME_S: u64 = 24 * 3600;
-const MAX_TOKEN_LIFETIME_S: u64 = 30 * DEFAULT_TOKEN_LIFETIME_S;
+pub(super) const DEFAULT_TOKEN_LIFETIME_S: u64 = 24 * 3600;
+pub(super) const MAX_TOKEN_LIFETIME_S: u64 = 30 * DEFAULT_TOKEN_LIFETIME_S;
 
 const MIN_KEYS_PER_THREAD: usize = 250;
 
@@ -144,7 +144,10 @@ fn reject_outdated_retry(key: &str, name: &str) -> HttpError {
 }
 
 /// Enrolling a pooled device revokes its present unit. Fails if that would need a confirmation.
-fn require_idle_units(state: &NodeState, ids: impl IntoIterator<Item = UserId>) -> HttpResult<()> {
+pub(super) fn require_idle_units(
+    state: &NodeState,
+    ids: impl IntoIterator<Item = UserId>,
+) -> HttpResult<()> {
     let users = ids.into_iter().filter_map(|id| state.snapshot.users.get(&id));
     let held_devices = users.filter(|user| user.holder.is_some());
     let operations = Vec::from_iter(
@@ -339,7 +342,7 @@ pub(super) fn derive_from_request<const N: usize>(
 
 /// Varies the low 8 bits of `random_id`, by which listeners tell one user's headsets apart. A retry
 /// gets the id that its first attempt enrolled.
-fn choose_headset_id(random_id: u32, enrolled: &[HeadsetId]) -> HeadsetId {
+pub(super) fn choose_headset_id(random_id: u32, enrolled: &[HeadsetId]) -> HeadsetId {
     let previous = enrolled.iter().copied().find(|id| id.0 >> 8 == random_id >> 8);
     let is_free = |candidate: &HeadsetId| enrolled.iter().all(|id| id.0 as u8 != candidate.0 as u8);
     let mut candidates = (0..=0xff).map(|bits| HeadsetId(random_id ^ bits));

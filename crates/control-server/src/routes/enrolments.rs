@@ -52,7 +52,8 @@ async fn list_headsets(caller: Caller, Query(query): Query<ListQuery>) -> HttpRe
         user.headsets.iter().map(|&headset| {
             let record = state.enrolments.headsets.get(&(user.id, headset));
             let origin = describe_origin(state, record.map(|record| &record.origin));
-            EnrolledHeadset { user: user.name.to_string(), headset, origin }
+            let profile = user.get_headset_profile(headset);
+            EnrolledHeadset { user: user.name.to_string(), headset, profile, origin }
         })
     });
     Ok(block_in_place(|| Json(Vec::from_iter(headsets)).into_response()))

@@ -11,10 +11,12 @@ mod directory;
 mod enrolments;
 mod evacuations;
 mod explain;
+mod guests;
 mod history;
 mod lines;
 mod live;
 mod openid;
+mod pages;
 mod person_timeline;
 mod places;
 mod rack_tokens;
@@ -87,10 +89,12 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(rack_tokens::build_router())
         .merge(evacuations::build_router())
         .merge(explain::build_router())
+        .merge(guests::build_router())
         .merge(history::build_router())
         .merge(lines::build_router())
         .merge(live::build_router())
         .merge(openid::build_router())
+        .merge(pages::build_router())
         .merge(places::build_router())
         .merge(recordings::build_router())
         .merge(recovery::build_router())

@@ -57,8 +57,9 @@ pub(super) fn needs_newest_rules(request: &Request) -> bool {
         Some(Command::RunScheduled(run)) => run.change.as_ref().is_some_and(is_new_change),
         Some(Command::Schedule(schedule)) => schedule.has_roster_options,
         Some(Command::Provision(_)) => true,
-        Some(Command::AddEnrolmentToken(token)) => token.rack.is_some(),
         Some(Command::RecordEvacuations(_) | Command::EditSiteAssets(_)) => true,
+        Some(Command::AddEnrolmentToken(token)) => token.rack.is_some() || token.is_for_page,
+        Some(Command::AddGuest(_)) => true,
         Some(Command::Headset(command)) => command.is_dispatch_call(),
         Some(Command::Restore(restore)) => {
             State::decode(&restore.backup).is_ok_and(|state| state.rules_version >= RULES_VERSION)

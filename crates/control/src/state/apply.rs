@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quayvox_routing::operation::AddHeadset;
-use quayvox_routing::{Applied, Change, NodeId, Revision, RotationPhase, Snapshot, UserId};
+use quayvox_routing::operation::{AddHeadset, SetHeadsetProfile};
+use quayvox_routing::{
+    Applied, Change, NodeId, Profile, Revision, RotationPhase, Snapshot, UserId,
+};
 
 use super::alert_log::AlertEvent;
 use super::changes::prepare_change;
@@ -125,6 +127,7 @@ impl State {
                 }
                 return self.voices.record_start(request, start, &self.snapshot);
             }
+            Command::AddGuest(guest) => return self.add_guest(request, guest),
             Command::EndVoices(()) => {
                 self.publish_revocation(request);
                 return Ok(());
@@ -378,8 +381,12 @@ impl State {
             self.publish_revocation(request);
             return Ok(());
         };
-        let user = snapshot.users[&UserId(id)].name.to_string();
-        let change = Change::from_iter([AddHeadset { user, headset: redemption.headset }]);
+        let (owner, headset) = (&snapshot.users[&UserId(id)], redemption.headset);
+        let mut change = Change::from_iter([AddHeadset { user: owner.name.to_string(), headset }]);
+        if token.is_for_page && owner.profile.is_standard() {
+            let (user, profile) = (owner.name.to_string(), Profile::Page.into());
+            change.operations.push(SetHeadsetProfile { user, headset, profile }.into());
+        }
         self.execute_change(request, &ChangeCommand::new(&change))
     }
 

@@ -51,6 +51,9 @@ pub(super) fn build_restored_state(
     let mut merge = BackupMerge::new(current, backup, restore, relation)?;
     merge.routes.update_active_relay_counts();
     merge.merge_headsets_and_badges(request);
+    if !is_new_cluster {
+        current.expire_ended_users(&mut merge.routes);
+    }
     merge.running.continue_versions(&mut merge.routes);
     merge.restored.map_site_limits(&merge.routes);
     merge.restored.certificates.remove_node_records();

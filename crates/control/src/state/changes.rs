@@ -190,6 +190,9 @@ impl SiteLimit<'_> {
             Operation::AddUser(add) if add.site.is_none() => {
                 self.check_site("user", &add.name, None)
             }
+            Operation::AddExternalUser(add) if add.site.is_none() => {
+                self.check_site("user", &add.name, None)
+            }
             Operation::AddChannel(add) if add.site.is_none() => {
                 self.check_site("channel", &add.name, None)
             }

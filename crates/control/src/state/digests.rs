@@ -31,6 +31,8 @@ pub(super) fn compute_fingerprint(request: &Request) -> u32 {
         Command::Headset(_) => return 0,
         Command::AddToken(token) => token.expires_at_ms = None,
         Command::AddEnrolmentToken(token) => token.expires_at_ms = 0,
+        // The default site may change between attempts.
+        Command::AddGuest(guest) => (guest.expires_at_ms, guest.site) = (0, None),
         Command::Schedule(schedule) => {
             (schedule.due_at_ms, schedule.name_ids, schedule.needs_admin) = Default::default()
         }

@@ -213,6 +213,9 @@ impl HeadsetCommand {
             Some(_) if acting.kind == UserKind::Device => {
                 reject(Cause::NoHolder, "the device has no holder")
             }
+            Some(LoggedAction::StartCall(_)) if !acting.get_capabilities().sees_directory => {
+                reject(Cause::Other, "a guest can call only dispatch")
+            }
             Some(LoggedAction::StartCall(callee)) => {
                 derive_call(snapshot, acting, callee, self.prepared_version.is_some())
             }

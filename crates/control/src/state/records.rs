@@ -125,6 +125,9 @@ pub struct EnrolmentToken {
     /// A redeemed token stays until it expires, so that a retry can find its subject.
     #[prost(bool, tag = 5)]
     pub is_redeemed: bool,
+    /// It enrols a page, through a relay. From rules version 4.
+    #[prost(bool, tag = 280)]
+    pub is_for_page: bool,
     #[prost(message, optional, tag = 300)]
     pub rack: Option<super::Rack>,
     #[prost(message, optional, tag = 6)]

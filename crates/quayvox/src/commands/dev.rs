@@ -62,8 +62,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     #[cfg(feature = "testing")]
     let mut crews =
         arguments.demo.then(|| runtime.block_on(DemoCrews::start(&cluster.file))).transpose()?;
+    #[cfg(feature = "testing")]
+    let link = arguments
+        .demo
+        .then(|| runtime.block_on(quayvox_loadtest::create_demo_link(&cluster.file)))
+        .transpose()?;
     drop(runtime);
     cluster.publish_file()?;
+    #[cfg(feature = "testing")]
+    if let Some(link) = link {
+        print_line(format_args!(
+            "The worker's page, as {}:\n{}",
+            link.name,
+            crate::qr_code::format_page_link(&link)
+        ));
+    }
     print_instructions(&cluster);
     while !shutdown.load(Ordering::Relaxed) {
         while let Some(message) = cluster.poll_exit() {

@@ -21,6 +21,7 @@ mod limits;
 mod live;
 mod measurements;
 mod operations;
+mod pages;
 mod rebuild;
 #[cfg(feature = "sound")]
 mod relay_addresses;

@@ -81,7 +81,7 @@ fn demo_crews_come_online_again_after_a_resume() {
     cluster.supervisor.stop_with_signal(libc::SIGTERM);
     cluster.resume_cluster(&["--demo"]);
     wait_until("the crews are online again", || is_online(&cluster));
-    assert_eq!(cluster.run_ctl_json(&["status"])["user_count"], 84);
+    assert_eq!(cluster.run_ctl_json(&["status"])["user_count"], 85);
     let user = cluster.run_ctl_json(&["user", "show", "Anna Holm"]);
     assert_eq!(user["headsets"].as_array().unwrap().len(), 1);
 }

@@ -1,5 +1,7 @@
 //! Simulated crews that talk on a running cluster, and follow a dispatcher's moves and mutes.
 
+mod page_link;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,6 +13,7 @@ use quayvox_routing::operation::RevokeHeadset;
 use quayvox_routing::{Change, Snapshot};
 use rand::seq::IndexedRandom;
 
+pub use self::page_link::create_demo_link;
 use crate::clock::HarnessClock;
 use crate::headsets::{DeviceCommand, HeadsetPool};
 use crate::network::{AddressTable, Environment};

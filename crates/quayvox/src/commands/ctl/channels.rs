@@ -1,8 +1,8 @@
 //! `ctl channel`.
 
 use quayvox_api::types::ChannelDetails;
-use quayvox_routing::Operation;
-use quayvox_routing::operation::{AddChannel, RemoveChannel, UpdateChannel};
+use quayvox_routing::operation::{AddChannel, AllowPages, RemoveChannel, UpdateChannel};
+use quayvox_routing::{Change, Operation};
 
 use super::Context;
 use super::output::{format_flags, format_optional, format_table};
@@ -52,6 +52,9 @@ pub enum ChannelCommand {
         /// See `channel add`
         #[arg(long)]
         recorded: Option<bool>,
+        /// Whether workers' pages may speak here while it is safety-critical; needs an admin
+        #[arg(long)]
+        allow_pages: Option<bool>,
     },
     /// Remove a channel and its memberships
     #[command(after_help = "Example:\n  quayvox ctl channel remove 'Gang 1'")]
@@ -77,8 +80,25 @@ pub async fn run_command(command: ChannelCommand, context: &Context) -> anyhow::
             safety_critical,
             evacuation,
             recorded,
-        } => UpdateChannel { channel, name, site, priority, safety_critical, evacuation, recorded }
-            .into(),
+            allow_pages,
+        } => {
+            let allowance =
+                allow_pages.map(|allowed| AllowPages { channel: channel.clone(), allowed });
+            let update = UpdateChannel {
+                channel,
+                name,
+                site,
+                priority,
+                safety_critical,
+                evacuation,
+                recorded,
+            };
+            let is_empty =
+                update == UpdateChannel { channel: update.channel.clone(), ..Default::default() };
+            let update = (allowance.is_none() || !is_empty).then(|| update.into());
+            let operations = allowance.map(Operation::from).into_iter().chain(update);
+            return context.submit_change(Change::from_iter(operations)).await;
+        }
         ChannelCommand::Remove { channel } => RemoveChannel { channel }.into(),
         ChannelCommand::List(options) => {
             let format_text = |channels: &Vec<_>| format_channels(channels);
@@ -104,6 +124,7 @@ fn format_channels(channels: &[ChannelDetails]) -> String {
                 (channel.safety_critical, "safety-critical"),
                 (channel.evacuation, "evacuation"),
                 (channel.recorded, "recorded"),
+                (channel.allows_pages, "allows-pages"),
                 (!channel.patched_with.is_empty(), "patched"),
             ]),
         ]

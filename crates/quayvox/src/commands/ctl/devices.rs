@@ -49,6 +49,9 @@ pub enum DeviceCommand {
         /// How long the token is valid [default: 86400]
         #[arg(long)]
         lifetime_s: Option<u64>,
+        /// Print a link and QR code for the worker's page instead
+        #[arg(long)]
+        browser: bool,
     },
     /// Print one token with which many devices enrol themselves, each under its own label
     #[command(
@@ -126,7 +129,11 @@ pub async fn run_command(command: DeviceCommand, context: &Context) -> anyhow::R
         DeviceCommand::Credentials { label, output } => {
             return issue_credentials(require_device(label).await?, &output, context).await;
         }
-        DeviceCommand::Enrol { label, lifetime_s } => {
+        DeviceCommand::Enrol { label, lifetime_s, browser: true } => {
+            let label = require_device(label).await?;
+            return super::guests::print_page_link(label, lifetime_s, context).await;
+        }
+        DeviceCommand::Enrol { label, lifetime_s, .. } => {
             return print_enrolment_token(require_device(label).await?, lifetime_s, context).await;
         }
         DeviceCommand::EnrolRack { count, site, lifetime_s } => {

@@ -59,9 +59,9 @@ fn format_tokens(tokens: &[PendingEnrolment]) -> String {
 }
 
 fn format_headsets(headsets: &[EnrolledHeadset]) -> String {
-    let rows = headsets.iter().map(|EnrolledHeadset { user, headset, origin }| {
+    let rows = headsets.iter().map(|EnrolledHeadset { user, headset, profile, origin }| {
         let created_at = format_optional(origin.created_at.map(format_time));
-        [user.clone(), headset.to_string(), created_at, format_creator(origin)]
+        [user.clone(), headset.to_string(), created_at, format_creator(origin), profile.to_string()]
     });
-    format_table(["USER", "HEADSET", "ENROLLED", "CREATOR"], rows)
+    format_table(["USER", "HEADSET", "ENROLLED", "CREATOR", "KIND"], rows)
 }

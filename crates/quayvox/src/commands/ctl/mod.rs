@@ -10,6 +10,7 @@ mod context;
 mod devices;
 mod enrolments;
 mod evacuations;
+mod guests;
 mod history;
 mod lines;
 mod node_enrolment;
@@ -69,6 +70,9 @@ enum Command {
     /// Manage pooled headsets, on which workers sign in with a badge
     #[command(subcommand, after_help = "Example:\n  quayvox ctl device add 'Rack A 17'")]
     Device(devices::DeviceCommand),
+    /// Give visitors one channel on their own phones, for a limited time
+    #[command(subcommand, after_help = "Example:\n  quayvox ctl guest add Bob --channel Gate")]
+    Guest(guests::GuestCommand),
     /// Let the members of several channels hear each other
     #[command(subcommand, after_help = "Example:\n  quayvox ctl patch add 'Gang 1' 'Gang 2'")]
     Patch(patches::PatchCommand),
@@ -163,6 +167,7 @@ fn check_preconditions(command: &Command, options: &GlobalOptions) -> anyhow::Re
         | Command::Recovery(_)
         | Command::Enrolment(_)
         | Command::Line(_)
+        | Command::Guest(_)
         | Command::Ca(_)
         | Command::Evacuation(_)
         | Command::Place(_)
@@ -190,6 +195,7 @@ async fn dispatch_command(
         Command::User(command) => users::run_command(command, &context?).await,
         Command::Channel(command) => channels::run_command(command, &context?).await,
         Command::Device(command) => devices::run_command(command, &context?).await,
+        Command::Guest(command) => guests::run_command(command, &context?).await,
         Command::Patch(command) => patches::run_command(command, &context?).await,
         Command::Change(command) => changes::run_command(command, &context?).await,
         Command::Status(command) => status::run_command(command, &context?).await,

@@ -83,6 +83,9 @@ Example:
         /// How long the token is valid [default: 86400]
         #[arg(long)]
         lifetime_s: Option<u64>,
+        /// Print a link and QR code for the worker's page instead
+        #[arg(long)]
+        browser: bool,
     },
     /// Permanently revoke a user's headsets and, without --headset, unused enrolment tokens
     #[command(after_help = "Example:\n  quayvox ctl user revoke Anna --headset 1234 --wait")]
@@ -172,7 +175,10 @@ pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Res
         UserCommand::Credentials { name, output } => {
             issue_credentials(name, &output, context).await
         }
-        UserCommand::Enrol { name, lifetime_s } => {
+        UserCommand::Enrol { name, lifetime_s, browser: true } => {
+            super::guests::print_page_link(name, lifetime_s, context).await
+        }
+        UserCommand::Enrol { name, lifetime_s, .. } => {
             print_enrolment_token(name, lifetime_s, context).await
         }
         UserCommand::Revoke { name, headsets } if headsets.is_empty() => {

@@ -1,0 +1,89 @@
+//! Guests, and the end of expired users. See `journal/capabilities-and-guests.md`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use quayvox_routing::operation::{AddExternalUser, RemoveUser};
+use quayvox_routing::{Change, Operation, Profile, Snapshot, fold_name};
+
+use crate::{ChangeCommand, EnrolmentToken, Rejection, Request, State};
+
+const NAME_SUFFIX: &str = " (guest)";
+
+/// The suffix marks a guest wherever a name appears, even on a headset that knows no profiles.
+pub fn get_guest_user_name(name: &str) -> String {
+    let name = name.trim();
+    if fold_name(name).ends_with(NAME_SUFFIX) {
+        name.into()
+    } else {
+        format!("{name}{NAME_SUFFIX}")
+    }
+}
+
+/// Adds a guest, its membership and its enrolment token in one step.
+#[derive(Clone, PartialEq, Message)]
+pub struct AddGuest {
+    /// From [`get_guest_user_name`].
+    #[prost(string, tag = 1)]
+    pub name: String,
+    #[prost(string, tag = 2)]
+    pub channel: String,
+    #[prost(string, optional, tag = 3)]
+    pub site: Option<String>,
+    #[prost(bool, tag = 4)]
+    pub listen_only: bool,
+    #[prost(int64, tag = 5)]
+    pub expires_at_ms: i64,
+    #[prost(bytes = "bytes", tag = 6)]
+    pub token_hash: Bytes,
+}
+
+impl State {
+    pub(super) fn add_guest(
+        &mut self,
+        request: &Request,
+        guest: &AddGuest,
+    ) -> Result<(), Rejection> {
+        let AddGuest { name, channel, site, listen_only, expires_at_ms, token_hash } =
+            guest.clone();
+        let join = Operation::join_channel(&name, &channel, listen_only);
+        let profile = Profile::Guest.into();
+        let addition = AddExternalUser { name, site, profile, expires_at_ms: Some(expires_at_ms) };
+        let change = Change::from_iter([addition.into(), join]);
+        self.execute_change(request, &ChangeCommand::new(&change))?;
+        let user = self.snapshot.find_user(&guest.name).map(|user| user.id.0);
+        let token = EnrolmentToken {
+            hash: token_hash,
+            user,
+            expires_at_ms,
+            is_for_page: true,
+            ..EnrolmentToken::default()
+        };
+        self.enrolments.add_token(request, &token, &self.snapshot).map(drop)
+    }
+
+    /// Returns the change that removes the users who have expired at `time_ms`, if there are any.
+    pub fn derive_expired_removals(&self, time_ms: i64) -> Option<ChangeCommand> {
+        let expired = self.snapshot.iter_external_users().filter(|user| user.has_expired(time_ms));
+        let change =
+            Change::from_iter(expired.map(|user| RemoveUser { user: user.name.to_string() }));
+        // A new user may have the same name by the time that this applies.
+        let base_version = Some(self.snapshot.revision.version.0);
+        (!change.operations.is_empty())
+            .then(|| ChangeCommand { base_version, ..ChangeCommand::new(&change) })
+    }
+
+    /// Makes each temporary user of `restored` expire at once, unless this state still has it. An
+    /// access that was ended thus stays so.
+    pub(super) fn expire_ended_users(&self, restored: &mut Snapshot) {
+        let users = restored.iter_external_users().filter(|user| {
+            let running = self.snapshot.find_same_user(user);
+            user.expires_at_ms.is_some()
+                && running.is_none_or(|running| running.expires_at_ms != user.expires_at_ms)
+        });
+        for id in Vec::from_iter(users.map(|user| user.id)) {
+            Arc::make_mut(&mut restored.users[&id]).expires_at_ms = Some(0);
+        }
+    }
+}

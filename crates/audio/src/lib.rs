@@ -11,6 +11,7 @@ mod drift;
 #[cfg(feature = "echo-cancellation")]
 mod echo_canceller;
 mod echo_filter;
+mod evacuation_player;
 mod frame_queue;
 mod gain_control;
 mod idle_attenuator;
@@ -32,6 +33,7 @@ pub use decoder::Decoder;
 #[cfg(feature = "echo-cancellation")]
 pub use echo_canceller::EchoCanceller;
 pub use echo_filter::EchoFilter;
+pub use evacuation_player::{EvacuationPlayer, EvacuationSound};
 pub use frame_queue::{Frame, InsertOutcome};
 pub use gain_control::GainControl;
 pub use idle_attenuator::IdleAttenuator;

@@ -110,6 +110,7 @@ impl ClientCore {
             has_files.then(|| StateFile::open(settings.state_path, wake_shell)).unzip();
         let state = state.unwrap_or(settings.host_state);
         let mut engine = Headset::with_state(engine, Some(state), rand::random(), now);
+        state_file.iter().for_each(|file| file.restore_message(&mut engine));
         // A browser stores no receipts.
         if cfg!(not(target_family = "wasm")) {
             let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde::de::value::{Error as ValueError, StringDeserializer};
 
 use crate::announcements::LanguageOption;
+pub use crate::evacuation::EvacuationCommand;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, Deserialize)]
 #[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
@@ -63,6 +64,7 @@ pub enum Command {
     AcknowledgeEmergency(Option<String>),
     /// Gives the talk button to the named user's emergency, or else to the newest open one.
     AnswerEmergency(Option<String>),
+    Evacuation(EvacuationCommand),
     /// Calls the user with this name or employee number.
     Call(String),
     /// Calls a dispatcher of this site who is online.
@@ -109,6 +111,7 @@ impl Command {
                 | AnswerEmergency(_)
                 | LeaveEmergency
                 | RaiseEmergency
+                | Evacuation(EvacuationCommand::Confirm)
                 | ReportFall
                 | AcknowledgeAlarms
                 | AcknowledgeEmergency(_)
@@ -142,6 +145,7 @@ impl Command {
                 | SelectChannel(_)
                 | SelectNextChannel
                 | SetTalkMode(_)
+                | Evacuation(EvacuationCommand::Address(_))
                 | StartRadioCheck
                 | LeaveEmergency
                 | AnswerEmergency(_)
@@ -158,6 +162,8 @@ impl Command {
     "unknown command {0:?}; use press, release, channel NAME, next-channel, mode ptt|vox|open|off, \
      volume up|down, volume 0-200 [CHANNEL], \
      emergency, acknowledge, acknowledge-emergency [USER], answer-emergency [USER], \
+     confirm-evacuation, start-evacuation [SITE], start-drill [SITE], address-evacuation [SITE], \
+     end-evacuation [SITE], \
      fall, lone-worker SECONDS|off, call USER, call-dispatch, answer, hang-up, sign-in BADGE, sign-out, \
      battery 0-100, position LATITUDE LONGITUDE [ACCURACY_M] (in decimal degrees), \
      radio-check, say-channel, announcements en|da|off, status or quit"
@@ -238,7 +244,9 @@ impl FromStr for Command {
             }
             ("status", "") => Self::GetStatus,
             ("quit", "") => Self::Quit,
-            _ => return Err(create_error()),
+            (verb, site) => {
+                Self::Evacuation(EvacuationCommand::parse(verb, site).ok_or_else(create_error)?)
+            }
         })
     }
 }

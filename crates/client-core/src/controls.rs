@@ -97,6 +97,7 @@ impl Controls {
             Command::AnswerEmergency(user) => {
                 self.answer_emergency(engine, now, user.as_deref())?
             }
+            Command::Evacuation(command) => command.execute(engine, now, &self.directory)?,
             Command::Call(user) => engine.call_user(now, &user).context("cannot call")?,
             Command::CallDispatch => engine.call_dispatch(now).context("cannot call")?,
             Command::Answer
@@ -265,6 +266,7 @@ impl Controls {
                 .collect(),
             alarms: status.alarms,
             emergencies: status.alerts.into_iter().map(|alert| alert.user_name).collect(),
+            evacuation: status.evacuation.map(|status| self.directory.describe_evacuation(status)),
             call: status.call.map(|call| self.directory.describe_call(call)),
             is_signed_out: status.is_signed_out,
             battery_percent: status.battery_percent,

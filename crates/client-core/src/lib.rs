@@ -12,6 +12,7 @@ mod device_clock;
 mod device_monitor;
 #[cfg(feature = "enrolment")]
 pub mod enrolment;
+mod evacuation;
 mod hosted;
 pub mod notice;
 mod state_file;

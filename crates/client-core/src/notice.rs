@@ -13,6 +13,7 @@ use quayvox_routing::{ChannelId, ChannelSlice, NodeId, SiteId, Topology, UserId,
 use serde::Serialize;
 
 use crate::command::TalkOption;
+pub use crate::evacuation::EvacuationFigures;
 
 type Name = Arc<str>;
 
@@ -96,6 +97,21 @@ pub enum Notice {
     EmergencyAcknowledged {
         user: String,
         dispatcher: String,
+    },
+    EvacuationStarted {
+        site: Name,
+        is_drill: bool,
+        started_by: String,
+    },
+    /// `ended_by` is absent if the device has left the site before the all-clear.
+    EvacuationEnded {
+        site: Name,
+        is_drill: bool,
+        ended_by: Option<String>,
+    },
+    /// A dispatcher's start or end has failed.
+    EvacuationRefused {
+        reason: String,
     },
     CallChanged(CallFigures),
     CallEnded,
@@ -186,6 +202,7 @@ pub struct ClientStatus {
     pub lost_members: BTreeSet<Name>,
     /// The users whose emergency alerts are not acknowledged.
     pub emergencies: Vec<String>,
+    pub evacuation: Option<EvacuationFigures>,
     pub call: Option<CallFigures>,
     pub is_signed_out: bool,
     pub battery_percent: Option<u32>,
@@ -430,6 +447,17 @@ impl Directory {
                 let site = self.get_site_name(SiteId(alert.site));
                 Notice::EmergencyEscalated { user: alert.user_name, site }
             }
+            Event::EvacuationStarted { status, started_by } => Notice::EvacuationStarted {
+                site: self.get_site_name(status.site),
+                is_drill: status.is_drill,
+                started_by,
+            },
+            Event::EvacuationEnded { status, ended_by } => Notice::EvacuationEnded {
+                site: self.get_site_name(status.site),
+                is_drill: status.is_drill,
+                ended_by,
+            },
+            Event::EvacuationRefused { reason } => Notice::EvacuationRefused { reason },
             Event::RadioCheckCompleted(result) => Notice::RadioCheck {
                 sent_frame_count: result.sent_frame_count,
                 returned_frame_count: result.returned_frame_count,

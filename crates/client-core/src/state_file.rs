@@ -14,6 +14,8 @@ use crate::notice::Notice;
 
 /// How long an exit waits for the last write.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// Added to the state file's name for the stored evacuation message.
+const MESSAGE_EXTENSION: &str = "evacuation";
 const WRITE_ERROR: &str = "cannot store the headset's state, so a restart loses it; make the \
                            directory writable, or set --state-file";
 
@@ -50,10 +52,22 @@ impl StateFile {
         (Self { path, writes, results, was_stored: true, notices, is_writing: false }, state)
     }
 
+    /// Gives `engine` the evacuation message that an earlier run has fetched.
+    pub fn restore_message(&self, engine: &mut Headset) {
+        if let Ok(bytes) = fs::read(self.path.with_added_extension(MESSAGE_EXTENSION)) {
+            engine.restore_evacuation_message(&bytes);
+        }
+    }
+
     /// Passes a finished write's result to `engine`, and starts its next write. Never blocks.
     pub fn exchange_writes(&mut self, now: LocalTime, engine: &mut Headset) {
         if let Ok(result) = self.results.try_recv() {
             self.finish_write(now, result, engine);
+        }
+        if let Some(bytes) = engine.poll_message_write() {
+            // After a failure, the next start fetches the message again.
+            let path = self.path.with_added_extension(MESSAGE_EXTENSION);
+            thread::spawn(move || write_private_file(&path, &bytes));
         }
         if let Some(bytes) = engine.poll_state_write() {
             self.is_writing = self.writes.try_send(bytes).is_ok();

@@ -356,7 +356,7 @@ impl Headset {
         self.end_call(now);
     }
 
-    fn end_call(&mut self, now: LocalTime) {
+    pub(crate) fn end_call(&mut self, now: LocalTime) {
         self.requests.cancel_unsent(RequestKind::StartCall);
         self.call.abandoned_at = self.call.started_at.take().or(self.call.abandoned_at);
         let restored = self.call.restored_channel.take().filter(|channel| channel.is_call());

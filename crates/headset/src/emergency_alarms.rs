@@ -39,6 +39,7 @@ impl Headset {
             || self.alarms.iter_active().any(|cue| cue == Cue::CredentialsRefused);
         if is_rejected && self.alarms.is_link_lost() {
             self.emergencies.clear_confirmations();
+            self.discard_evacuations(now);
             self.update_siren(now);
             self.update_routes(now);
         }

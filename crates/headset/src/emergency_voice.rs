@@ -51,22 +51,22 @@ impl AlertChannelTable {
         self.reports.extend(report.map(|report| (ConnectionId(!connection.0), report)));
     }
 
-    /// Returns the newest report of the channel of `sender`. One that is older than `view` is ignored,
+    /// Returns the newest report of the channel `id`. One that is older than `view` is ignored,
     /// because one of its speakers may be muted at the view's version.
-    fn find_slice(&self, view: &View, sender: UserId) -> Option<&Arc<ChannelSlice>> {
+    fn find_slice(&self, view: &View, id: ChannelId) -> Option<&Arc<ChannelSlice>> {
         let is_current = |report: &&AlertChannels| {
             report.revision.lineage == view.revision.lineage && report.revision >= view.revision
         };
         let reports = self.reports.values().chain([&self.previous_lineage_report]);
-        let slices = reports.filter(is_current).filter_map(|report| {
-            Some((report.revision, report.slices.get_slice(ChannelId::from_alert_sender(sender))?))
-        });
+        let slices = reports
+            .filter(is_current)
+            .filter_map(|report| Some((report.revision, report.slices.get_slice(id)?)));
         slices.min_by_key(|(revision, _)| std::cmp::Reverse(*revision)).map(|(_, slice)| slice)
     }
 
-    fn extend_view(&self, view: &mut Arc<View>, senders: impl Iterator<Item = UserId>) {
-        for sender in senders {
-            if let Some(slice) = self.find_slice(view, sender)
+    fn extend_view(&self, view: &mut Arc<View>, ids: impl Iterator<Item = ChannelId>) {
+        for id in ids {
+            if let Some(slice) = self.find_slice(view, id)
                 && let Err(index) = view.user.channels.binary_search(&slice.id)
             {
                 let view = Arc::make_mut(view);
@@ -84,7 +84,7 @@ impl Headset {
             return Vec::new();
         };
         let mut senders = Vec::from_iter(self.emergencies.iter_voice_senders().filter(|sender| {
-            let slice = self.alert_channels.find_slice(view, *sender);
+            let slice = self.alert_channels.find_slice(view, ChannelId::from_alert_sender(*sender));
             slice.is_some_and(|slice| slice.speakers.contains_key(&view.user.id))
         }));
         senders.sort_unstable();
@@ -105,7 +105,13 @@ impl Headset {
         let senders = (senders_in_use.into_iter().flatten())
             .filter(|sender| self.emergencies.carries_voice(*sender))
             .chain(self.emergencies.iter_voice_senders().take(MAX_IDLE_CHANNEL_COUNT));
-        table.extend_view(routes, senders);
+        table.extend_view(routes, senders.map(ChannelId::from_alert_sender));
+    }
+
+    /// A device with no wearer plays them too.
+    pub(crate) fn add_evacuation_channels(&self, routes: &mut Arc<View>) {
+        let ids = self.evacuations.iter_voice_sites().map(ChannelId::from_evacuated_site);
+        self.alert_channels.extend_view(routes, ids);
     }
 
     /// Returns false if `frame` is of an emergency, and another one has the floor.
@@ -115,7 +121,7 @@ impl Headset {
             return true;
         };
         let is_routed = self.emergencies.carries_voice(sender)
-            && (self.alert_channels.find_slice(routes, sender))
+            && (self.alert_channels.find_slice(routes, channel))
                 .and_then(|slice| slice.get_speak_right(route.talker))
                 .is_some_and(|right| !right.muted);
         let is_in_routes = routes.get_channel(channel).is_some();
@@ -160,7 +166,7 @@ fn an_alert_channel_stays_while_a_new_lineages_report_precedes_its_view() {
         let mut report = AlertChannels { revision: snapshot.revision, ..Default::default() };
         report.slices.set_slice(slice.id, Some(&slice));
         table.apply_update(ConnectionId(1), &report.diff(&Default::default()), |_| true);
-        table.extend_view(&mut view, [user].into_iter());
+        table.extend_view(&mut view, [slice.id].into_iter());
         assert_eq!(view.user.channels, [ChannelId::from_alert_sender(user)]);
     }
 }

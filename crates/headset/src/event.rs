@@ -10,7 +10,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, NodeId, SiteId, Topology, UserId, View};
 use serde::Serialize;
 
-use crate::{CallStatus, LinkQuality};
+use crate::{CallStatus, EvacuationStatus, LinkQuality};
 
 /// Events are queued in the order in which they happen.
 #[derive(Clone, Debug)]
@@ -105,6 +105,21 @@ pub enum Event {
     Alert(Alert),
     /// No one has acknowledged the alert in time, so the dispatchers of all sites get it.
     AlertEscalated(Alert),
+    /// The headset has started to sound an evacuation or a drill, or another one than before.
+    EvacuationStarted {
+        status: EvacuationStatus,
+        started_by: String,
+    },
+    /// It sounds none any more. `ended_by` is `None` if there was no all-clear, because the headset
+    /// has moved to another site, or has been revoked.
+    EvacuationEnded {
+        status: EvacuationStatus,
+        ended_by: Option<String>,
+    },
+    /// `start_evacuation` or `end_evacuation` has failed.
+    EvacuationRefused {
+        reason: String,
+    },
     /// `None` if the call has ended, or this headset has left it.
     CallChanged(Option<CallStatus>),
     /// A call or a sign-in has failed, and never applies.

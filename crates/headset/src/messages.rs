@@ -89,6 +89,7 @@ impl Headset {
                     send_message(connection, confirmation, &mut self.outputs);
                 }
                 self.offer_alerts(now);
+                self.update_evacuations(now);
             }
             RelayMessage::Refused(refused) => {
                 // A relay that refuses a new connection may only be behind.
@@ -155,9 +156,11 @@ impl Headset {
                 }
                 self.send_requests(now);
             }
-            RelayMessage::Evacuations(_)
-            | RelayMessage::EvacuationRefusal(_)
-            | RelayMessage::MessageChunk(_) => {}
+            RelayMessage::Evacuations(copies) => self.handle_evacuations(now, connection, copies),
+            RelayMessage::EvacuationRefusal(refusal) => {
+                self.handle_evacuation_refusal(connection, refusal)
+            }
+            RelayMessage::MessageChunk(chunk) => self.handle_message_chunk(now, chunk),
             RelayMessage::ProbeReply(()) => {
                 self.link_monitor.record_probe_reply();
                 self.update_link_alarm(now);

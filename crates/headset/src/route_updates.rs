@@ -122,6 +122,7 @@ impl Headset {
         if routes.profile != self.config.profile {
             Arc::make_mut(&mut routes).profile = self.config.profile;
         }
+        self.add_evacuation_channels(&mut routes);
         let settings = self.lock.pending_settings.take_if(|_| wearer.is_some());
         let previous = self.routes.replace(routes.clone());
         let has_new_wearer =

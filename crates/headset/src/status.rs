@@ -38,6 +38,7 @@ pub struct Status {
     pub lost_members: Vec<(ChannelId, UserId)>,
     /// The emergency alerts that no dispatcher has acknowledged: the newest of each sender, by sender id.
     pub alerts: Vec<Alert>,
+    pub evacuation: Option<crate::EvacuationStatus>,
     pub call: Option<CallStatus>,
     /// See `Headset::is_signed_out`.
     pub is_signed_out: bool,

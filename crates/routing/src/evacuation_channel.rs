@@ -19,6 +19,12 @@ impl ChannelId {
 }
 
 impl User {
+    /// Returns false for a console's browser, a line and an announcement, which no one wears at a site.
+    pub fn is_on_roll_calls(&self) -> bool {
+        self.kind != UserKind::Browser
+            && !matches!(self.profile, Profile::Line | Profile::Announcement)
+    }
+
     /// Returns whether the user may start, end and address an evacuation of `site`.
     pub fn may_evacuate_site(&self, site: SiteId) -> bool {
         self.dispatcher

@@ -18,7 +18,7 @@ const MAX_LOG_LENGTH: usize = 50;
 const METER_RANGE_DB: f32 = 60.0;
 const KEY_HELP: &str = "Space talk (hold, or tap twice)   Tab next channel   R radio check   Q quit\n\
                         E emergency   A acknowledge alarms   D acknowledge emergency   +/- volume\n\
-                        N answer   H hang up   : type a command, such as call USER or sign-in BADGE";
+                        N answer   H hang up   S confirm evacuation   : type a command, such as call USER";
 
 #[derive(Default)]
 pub struct Screen {
@@ -127,7 +127,13 @@ fn create_banners(status: &ClientStatus) -> Vec<Line<'_>> {
         (Some(name), TalkOption::Ptt) => Line::from(format!("Push to talk on {name}")).reversed(),
         (Some(name), _) => Line::from(format!("Speak to talk on {name}")).reversed(),
     };
-    let emergencies = status.emergencies.iter().map(|user| format!("EMERGENCY: {user}"));
+    let evacuation = status.evacuation.iter().map(|evacuation| {
+        let kind = if evacuation.is_drill { "DRILL: evacuate" } else { "EVACUATE" };
+        let state = if evacuation.is_confirmed { "confirmed" } else { "press S to confirm" };
+        format!("{kind} {}; {state}", evacuation.site)
+    });
+    let emergencies =
+        evacuation.chain(status.emergencies.iter().map(|user| format!("EMERGENCY: {user}")));
     let alarms = status.alarms.iter().filter(|cue| **cue != Cue::Emergency).map(|cue| match cue {
         Cue::LinkLost if status.is_replaced => crate::notice::REPLACED_MESSAGE.into(),
         Cue::MemberDropped => format!(
@@ -277,6 +283,12 @@ fn describe_notice(notice: &Notice) -> Option<String> {
         Notice::MemberDropped { user, channel } => format!("{user} dropped out of {channel}"),
         Notice::Emergency { user, site } => format!("Emergency: {user} at {site}"),
         Notice::EmergencyEscalated { user, .. } => format!("The emergency of {user} has escalated"),
+        Notice::EvacuationStarted { site, is_drill: true, .. } => {
+            format!("Evacuation drill at {site}")
+        }
+        Notice::EvacuationStarted { site, .. } => format!("EVACUATE {site}"),
+        Notice::EvacuationEnded { site, ended_by: Some(_), .. } => format!("All clear at {site}"),
+        Notice::EvacuationRefused { reason } => format!("Evacuation: {reason}"),
         Notice::EmergencyAcknowledged { user, dispatcher } => {
             format!("{dispatcher} acknowledged the emergency of {user}")
         }

@@ -114,6 +114,7 @@ fn convert_key(key: KeyEvent, talk_key: Option<&mut TalkKey>) -> Option<Command>
         'e' => Some(Command::RaiseEmergency),
         'a' => Some(Command::AcknowledgeAlarms),
         'd' => Some(Command::AcknowledgeEmergency(None)),
+        's' => Some(Command::Evacuation(crate::command::EvacuationCommand::Confirm)),
         'n' => Some(Command::Answer),
         'h' => Some(Command::HangUp),
         'r' => Some(Command::StartRadioCheck),

@@ -254,6 +254,12 @@ impl Connections {
         }
     }
 
+    /// Returns the site of the primary relay, if that is near.
+    pub fn find_near_site(&self) -> Option<SiteId> {
+        let primary = self.sites.next_discovery_at.and(self.get_primary())?;
+        (get_recent_round_trip(primary)? < REMOTE_ROUND_TRIP).then_some(primary.site)
+    }
+
     /// Lets a dispatcher behind an isolated relay exchange alerts with the other sites.
     pub fn poll_remote_alerts(&mut self, now: LocalTime) {
         if self.is_primary_isolated() {

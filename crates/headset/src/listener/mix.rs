@@ -37,6 +37,9 @@ impl Listener {
         if self.is_decoding {
             self.mixer.begin_block(output.len());
         }
+        if self.evacuation_player.is_some() {
+            self.evacuation_levels.record_talkers(start_time, &self.active, &self.volume);
+        }
         let mut mix_talker = |talker: &mut Talker, outputs: &mut Outputs| {
             // A stalled caller renders blocks that are overdue, whose frames are older than scheduled.
             if self.input_at > start_time {
@@ -48,6 +51,7 @@ impl Listener {
             let previous_played_count = outputs.counters.played_frame_count;
             let is_mixed = !talker.is_left_out;
             let (bus, gain) = (talker.gate.bus, talker.gate.compute_gain(&self.volume));
+            let gain = self.evacuation_levels.limit_voice_gain(start_time, &talker.stamp, gain);
             let record_frame = |frame: PlayedFrame<Stamp>| {
                 let played_at = LocalTime::from_micros(frame.play_time.as_micros());
                 let captured_at = LocalTime::from_micros(frame.capture_time.as_micros());
@@ -117,12 +121,18 @@ impl Listener {
         if self.active.iter().any(pauses_announcements) {
             self.phrase_player.yield_to_speech();
         }
-        let has_tone = outputs.cue_player.as_ref().is_some_and(CuePlayer::is_playing);
+        let has_tone = outputs.cue_player.as_ref().is_some_and(CuePlayer::is_playing)
+            || self.evacuation_player.as_ref().is_some_and(|player| !player.is_pausing());
         self.mixer.add_source(Bus::Priority, gain, |samples| {
             self.phrase_player.render(samples, has_tone)
         });
         if let Some(player) = &mut outputs.cue_player {
             self.mixer.add_source(Bus::Protected, gain, |samples| player.render(samples));
+        }
+        if let Some(player) = &mut self.evacuation_player {
+            let gain = self.evacuation_levels.compute_player_gain(start_time, &self.volume);
+            player.render(self.mixer.get_bus(Bus::Protected), gain);
+            self.evacuation_player.take_if(|player| player.is_finished());
         }
         self.mixer.finish_block(output);
         self.output_level = measure_peak(output);
@@ -136,6 +146,7 @@ impl Listener {
     pub fn get_next_render_time(&self, outputs: &Outputs) -> Option<LocalTime> {
         let is_audible = || {
             self.output_level > SILENCE_LEVEL
+                || self.evacuation_player.is_some()
                 || outputs.cue_player.as_ref().is_some_and(CuePlayer::is_playing)
                 || self.phrase_player.is_active()
                 || self.active.iter().any(|talker| talker.playout.get_playing_tag().is_some())

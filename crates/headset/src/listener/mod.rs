@@ -1,6 +1,7 @@
 //! The receiving half of the engine: one jitter buffer per talker, loss repair and the mixer.
 
 mod arrivals;
+mod evacuation_levels;
 mod gate;
 mod missed_frames;
 mod mix;
@@ -59,6 +60,8 @@ pub(crate) struct Listener {
     pub left_out_frame: Option<FrameId>,
     mixer: Mixer,
     pub phrase_player: quayvox_audio::PhrasePlayer,
+    pub evacuation_player: Option<Box<quayvox_audio::EvacuationPlayer>>,
+    evacuation_levels: evacuation_levels::EvacuationLevels,
     pub volume: Volume,
     is_decoding: bool,
     reports_frames: bool,
@@ -101,6 +104,8 @@ impl Listener {
             left_out_frame: None,
             mixer: Mixer::default(),
             phrase_player: Default::default(),
+            evacuation_player: None,
+            evacuation_levels: Default::default(),
             volume,
             is_decoding: config.is_decoding,
             reports_frames: config.reports_frames,

@@ -57,6 +57,11 @@ pub(crate) struct StateRecord {
     /// The latest `Duty::run`. Tag 42 was used by release 0.2.1.
     #[prost(uint32, tag = 50)]
     pub duty_run: u32,
+    #[prost(message, repeated, tag = 200)]
+    pub evacuations: Vec<crate::evacuation::StoredEvacuation>,
+    /// The site whose relays were near last, unless that is the configured one.
+    #[prost(uint32, optional, tag = 201)]
+    pub near_site: Option<u32>,
 }
 
 impl StateRecord {

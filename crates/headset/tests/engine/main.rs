@@ -9,6 +9,7 @@ mod duplicates;
 mod duty;
 mod emergency_voice;
 mod escalation;
+mod evacuation;
 mod failover;
 mod faulty_talker;
 mod known_issues;

@@ -37,7 +37,7 @@ pub enum ControlToRelay {
     #[prost(message, tag = "45")]
     LossRecorded(WireRevision),
     /// A start, an end, or `Evacuation::is_logged`. One relay suffices to spread a start or an end.
-    #[prost(message, tag = "200")]
+    #[prost(message, tag = "204")]
     Evacuations(crate::evacuation::Evacuations),
     /// Entries with `RollCallProgress::MarkedSafe`, which the relay stores and sends to each control node.
     #[prost(message, tag = "201")]
@@ -49,7 +49,7 @@ pub enum ControlToRelay {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14, 22, 45, 200, 201, 203")]
+    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14, 22, 45, 204, 201, 203")]
     message: Option<ControlToRelay>,
 }
 

@@ -44,7 +44,7 @@ pub enum RelayToControl {
     Discarded(DiscardedRoutes),
     /// All that the relay holds after connecting; then each start and end, once it is on the disk or
     /// that write is overdue; and the end of one that a control node has sent as active.
-    #[prost(message, tag = "200")]
+    #[prost(message, tag = "204")]
     Evacuations(crate::evacuation::Evacuations),
     /// All of this relay's entries after connecting, and then the changed ones.
     #[prost(message, tag = "201")]
@@ -53,7 +53,7 @@ pub enum RelayToControl {
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30, 31, 45, 200, 201")]
+    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30, 31, 45, 204, 201")]
     message: Option<RelayToControl>,
 }
 

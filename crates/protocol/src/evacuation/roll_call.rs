@@ -3,6 +3,7 @@
 use prost::Message;
 
 use super::EvacuationId;
+use crate::access::Position;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration, serde::Serialize,
@@ -35,6 +36,8 @@ pub struct EvacuationReport {
     pub age_ms: u32,
     #[prost(uint64, optional, tag = "5")]
     pub bssid: Option<u64>,
+    #[prost(message, optional, tag = "6")]
+    pub position: Option<Position>,
 }
 
 /// `RollCallEntry::user`, `subject` and `headset`.
@@ -66,6 +69,11 @@ pub struct RollCallEntry {
     /// The dispatcher's name, for `MarkedSafe`.
     #[prost(string, optional, tag = "8")]
     pub marked_by: Option<String>,
+    /// The latest coordinates. Their `age_ms` is 0, and stands for `position_at_ms`.
+    #[prost(message, optional, tag = "9")]
+    pub position: Option<Position>,
+    #[prost(int64, tag = "10")]
+    pub position_at_ms: i64,
 }
 
 impl RollCallEntry {
@@ -81,6 +89,11 @@ impl RollCallEntry {
         if get_rank(other) > get_rank(self) {
             (self.progress, self.progress_at_ms) = (other.progress, other.progress_at_ms);
             self.marked_by.clone_from(&other.marked_by);
+        }
+        if other.position.is_some()
+            && (self.position.is_none() || other.position_at_ms > self.position_at_ms)
+        {
+            (self.position, self.position_at_ms) = (other.position, other.position_at_ms);
         }
         let is_later = other.seen_at_ms >= self.seen_at_ms;
         let [newer, older] = if is_later { [other, &previous] } else { [&previous, other] };

@@ -40,7 +40,7 @@ pub enum TrunkMessage {
     #[prost(message, tag = "16")]
     AlertRecipients(AlertRecipients),
     /// All that the sender holds on a new connection, and then each change.
-    #[prost(message, tag = "200")]
+    #[prost(message, tag = "204")]
     Evacuations(crate::evacuation::Evacuations),
 }
 
@@ -55,7 +55,7 @@ pub struct AlertRecipients {
 
 #[derive(Clone, PartialEq, Message)]
 struct Envelope {
-    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 13, 14, 15, 16, 200")]
+    #[prost(oneof = "TrunkMessage", tags = "1, 2, 3, 4, 5, 6, 13, 14, 15, 16, 204")]
     message: Option<TrunkMessage>,
 }
 

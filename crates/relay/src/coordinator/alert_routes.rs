@@ -32,8 +32,10 @@ pub(super) struct AlertRoutes {
     /// The senders whose channel must be rebuilt.
     stale_senders: BTreeSet<UserId>,
     slices_by_user: BTreeMap<UserId, AlertSlices>,
-    /// Built on demand, and maintained only while there are audiences.
+    /// Built on demand, and maintained only while there are audiences or an evacuation.
     dispatchers: Option<BTreeMap<UserId, Arc<User>>>,
+    /// The routes have an evacuation's channel, which `extend_snapshot` moves too.
+    pub has_evacuation: bool,
 }
 
 impl AlertRoutes {
@@ -79,7 +81,7 @@ impl AlertRoutes {
         previous: &Snapshot,
         changes: impl Iterator<Item = &'a Affected>,
     ) {
-        if self.audiences.is_empty() {
+        if self.audiences.is_empty() && !self.has_evacuation {
             self.dispatchers = None;
             return;
         }

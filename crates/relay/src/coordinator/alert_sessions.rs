@@ -16,6 +16,7 @@ impl Coordinator {
     /// `paces`. Returns the channels that have changed.
     pub(super) fn rebuild_alert_channels(
         &mut self,
+        now: LocalTime,
         routes: &mut Snapshot,
         paces: &mut BTreeMap<ConnectionId, Pace>,
     ) -> impl Iterator<Item = ChannelId> + use<> {
@@ -25,7 +26,7 @@ impl Coordinator {
             // Alert channels leave at once at any pace, unless they accompany a view.
             paces.entry(connection).or_insert(Pace::Paced);
         }
-        changes.channels.into_iter()
+        changes.channels.into_iter().chain(self.rebuild_evacuation_channels(now, routes))
     }
 
     /// Applies the audiences that have changed, within the applied revision.
@@ -35,7 +36,7 @@ impl Coordinator {
             self.alert_routes.set_audience(sender, audience);
         }
         let mut paces = BTreeMap::new();
-        let mut channels = self.rebuild_alert_channels(&mut routes, &mut paces).peekable();
+        let mut channels = self.rebuild_alert_channels(now, &mut routes, &mut paces).peekable();
         if channels.peek().is_some() {
             let channels = Arc::new(channels.collect());
             self.outbox.instruct_all_workers(|| {

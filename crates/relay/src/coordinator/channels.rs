@@ -168,7 +168,11 @@ impl Coordinator {
 
     fn count_members(&self, id: ChannelId) -> usize {
         let channel = self.snapshot.as_ref().and_then(|snapshot| snapshot.channels.get(&id));
-        channel.map_or(0, |channel| channel.listeners.len() * (1 + channel.patches.len()))
+        // An evacuation's channel lists only its dispatchers.
+        let tracked = self.channels.tracked.get(&id).filter(|_| id.get_evacuated_site().is_some());
+        let count =
+            channel.map_or(0, |channel| channel.listeners.len() * (1 + channel.patches.len()));
+        count + tracked.map_or(0, |tracked| tracked.listeners.len())
     }
 
     pub(super) fn refresh_deferred_channels(&mut self, now: LocalTime) {
@@ -187,6 +191,12 @@ impl Coordinator {
         let Some(snapshot) = &self.snapshot else { return };
         let mut members = self.channels.tracked.entry(id).or_default().members.take();
         let audience = snapshot.channels.get(&id).map_or_else(Audience::default, |channel| {
+            if let Some(site) = id.get_evacuated_site() {
+                return Audience {
+                    destinations: self.locate_evacuation_audience(site),
+                    ..Audience::default()
+                };
+            }
             let copy_members = || MemberTable::new(snapshot, channel, &self.presence);
             debug_assert!(
                 members.as_ref().is_none_or(|members| *members == copy_members()),
@@ -198,7 +208,9 @@ impl Coordinator {
             members = channel.patches.is_empty().then_some(table);
             audience
         });
-        self.refresh_reports(now, id, &audience);
+        if id.get_evacuated_site().is_none() {
+            self.refresh_reports(now, id, &audience);
+        }
         let (tracked, mut destinations) =
             (self.channels.tracked.entry(id).or_default(), audience.destinations);
         tracked.members = members;

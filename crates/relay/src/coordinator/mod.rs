@@ -20,6 +20,7 @@ mod discarded_routes;
 mod dormant;
 mod duties;
 mod duty_table;
+mod evacuation;
 mod expiry;
 mod headset_requests;
 mod health;
@@ -103,6 +104,7 @@ pub struct Coordinator {
     recorders: crate::recording::RecorderFeed,
     alerts: alert_table::AlertTable,
     alert_routes: alert_routes::AlertRoutes,
+    evacuations: evacuation::EvacuationState,
     timers: timers::Timers,
     outbox: outbox::Outbox,
 }
@@ -143,6 +145,7 @@ impl Coordinator {
             recorders: crate::recording::RecorderFeed::new(config.node, seed, now),
             alerts: alert_table::AlertTable::load(now, &disk.entries),
             alert_routes: Default::default(),
+            evacuations: evacuation::EvacuationState::load(&disk.entries),
             timers: Default::default(),
             outbox: outbox::Outbox::new(worker_count),
             config,
@@ -168,6 +171,7 @@ impl Coordinator {
         if previous_ms.is_none_or(|previous_ms| previous_ms / 1000 != time_ms / 1000) {
             self.end_expired_sessions(now);
         }
+        self.evacuations.set_wall_clock(now, time_ms);
     }
 
     pub fn handle_worker_event(&mut self, now: LocalTime, event: WorkerEvent) {
@@ -244,6 +248,7 @@ impl Coordinator {
             self.recorders.run_maintenance(now, snapshot, sessions);
         }
         self.maintain_alerts(now);
+        self.maintain_evacuations(now);
         self.replica.store.retry_failed_write(now);
         self.replica.start_compaction(now, &mut self.jobs);
         self.staging.handle_tick(now);
@@ -347,6 +352,7 @@ impl MessageEndpoint for Coordinator {
                     self.pending.schedule_close(connection, now + REMOVAL_CLOSE_DELAY);
                 } else if self.controls.accept_connection(now, node, connection, &mut self.outbox) {
                     self.send_complete_report(now, connection);
+                    self.send_evacuations_to_control(connection);
                     self.send_timed_out_sessions(connection);
                 }
             }
@@ -403,10 +409,11 @@ impl Persistent for Coordinator {
         while let Some((key, value)) = self.alerts.poll_write() {
             self.replica.store.set_entry(key, value);
         }
-        self.replica.poll_write()
+        self.replica.poll_write().inspect(|_| self.evacuations.record_write_start())
     }
 
     fn handle_write_result(&mut self, now: LocalTime, result: Result<(), WriteError>) {
+        self.report_evacuations(now, result.is_ok());
         self.replica.finish_write(now, result);
         self.schedule_report(now);
         self.publish_revisions(now);

@@ -12,6 +12,7 @@ use quayvox_protocol::trunk::{Hello, TrunkMessage};
 use quayvox_routing::{NodeId, Role, compute_rendezvous_score};
 
 use super::backoff::Backoff;
+use super::evacuation::EvacuationSource;
 use super::peers::{MAX_CONGESTION_OUTAGE, Peer, PeerConnection, Scope};
 use super::timers::Timer;
 use super::updates::UpdateSource;
@@ -197,6 +198,7 @@ impl Coordinator {
             self.peers.send_message(node, TrunkMessage::Rights(signed.clone()), &mut self.outbox);
         }
         self.send_all_alerts(now, node);
+        self.send_evacuations_to_peer(node);
         self.observe_peer_revision(now, state);
     }
 
@@ -314,8 +316,10 @@ impl Coordinator {
                     self.handle_transport(now, event);
                 }
             }
-            Ok(TrunkMessage::Hello(_) | TrunkMessage::Evacuations(_))
-            | Err(DecodeEnvelopeError::UnknownKind) => {}
+            Ok(TrunkMessage::Evacuations(copies)) => {
+                self.merge_node_evacuations(now, EvacuationSource::Peer(node), copies)
+            }
+            Ok(TrunkMessage::Hello(_)) | Err(DecodeEnvelopeError::UnknownKind) => {}
             Err(error) => tracing::error!(%node, %error, "ignoring a relay's message"),
         }
     }

@@ -199,7 +199,7 @@ impl Coordinator {
     fn build_status_message(&self) -> RelayToControl {
         let status = self.get_status();
         RelayToControl::Status(RelayReport {
-            evacuation_message_version: 0,
+            evacuation_message_version: self.evacuations.message.get_version(self.peers.own_site),
             revision: self.replica.get_revision().map(Into::into),
             hash_prefix: self.replica.get_head().map_or(0, |head| head.hash.get_prefix()),
             is_current: status.is_current,

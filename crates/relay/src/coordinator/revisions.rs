@@ -18,6 +18,7 @@ use quayvox_routing::{AppliedBatch, ApplyDeltaError, NodeId, UserId};
 use super::Coordinator;
 use super::catch_up::get_lag_tolerance;
 use super::controls::RelayPosition;
+use super::evacuation::EvacuationSource;
 use super::peers::Scope;
 use super::replica::Reception;
 use super::stated_rights::is_recipient;
@@ -174,9 +175,13 @@ impl Coordinator {
                 self.replica.losses.remove_recorded(revision.into(), &mut self.replica.store)
             }
             ControlToRelay::Alert(alert) => self.merge_node_alert(now, None, alert),
-            ControlToRelay::Evacuations(_)
-            | ControlToRelay::RollCall(_)
-            | ControlToRelay::EvacuationMessage(_) => {}
+            ControlToRelay::Evacuations(copies) => {
+                self.merge_node_evacuations(now, EvacuationSource::Control(id), copies)
+            }
+            ControlToRelay::RollCall(roll_call) => self.merge_roll_call(roll_call),
+            ControlToRelay::EvacuationMessage(message) => {
+                self.store_evacuation_message(now, message)
+            }
             ControlToRelay::Reply(reply) => {
                 super::headset_requests::forward_reply(reply, &self.sessions, &mut self.outbox)
             }
@@ -374,7 +379,7 @@ impl Coordinator {
             has_new_topology |= affected.topology;
             self.mark_affected_channels(&snapshot, affected);
         }
-        channels.extend(self.rebuild_alert_channels(&mut snapshot, &mut connections));
+        channels.extend(self.rebuild_alert_channels(now, &mut snapshot, &mut connections));
         let channels = Arc::new(channels);
         self.outbox.instruct_all_workers(|| {
             Instruction::SetSnapshot(Box::new(snapshot.clone()), channels.clone())

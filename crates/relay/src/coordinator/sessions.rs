@@ -17,6 +17,7 @@ use super::dormant::DormantSessions;
 use super::duties::SessionDuty;
 use super::session_views::SessionViews;
 use super::timed_out_sessions::TimedOutSessions;
+use super::views::Pace;
 use super::{Coordinator, Handshake};
 use crate::rate_limit::RateLimiter;
 use crate::worker::{ChannelList, Instruction, SessionSetup, SessionState};
@@ -57,6 +58,7 @@ pub(super) struct AttachedSession {
     pub channels: ChannelList,
     pub alert_channels: quayvox_routing::AlertSlices,
     pub views: SessionViews,
+    pub evacuations: super::evacuation::SessionEvacuations,
     pub sent_topology: Revision,
     pub sent_alert_channels: quayvox_routing::AlertChannels,
     /// The headset has signed rights up to this revision.
@@ -72,6 +74,7 @@ pub(super) struct AttachedSession {
     /// The headset sends `OfferAlert`, so its `RaiseAlert` is a duplicate without the sender.
     offers_alerts: bool,
     probe_limiter: RateLimiter<10, 20>,
+    chunk_limiter: RateLimiter<50, 10>,
     request_limiter: RateLimiter<20, 40>,
     /// Limits the new emergency alerts.
     pub alert_limiter: RateLimiter<1, 8>,
@@ -285,6 +288,8 @@ impl Coordinator {
             replaced_connection,
             offers_alerts: false,
             probe_limiter: RateLimiter::default(),
+            chunk_limiter: RateLimiter::default(),
+            evacuations: Default::default(),
             request_limiter: RateLimiter::default(),
             alert_limiter: RateLimiter::default(),
         };
@@ -361,6 +366,7 @@ impl Coordinator {
         if let Some(site) = device_details.and_then(|details| details.site) {
             self.set_session_site(now, connection, SiteId(site));
         }
+        self.record_reachability_change(now, connection);
         // A pooled device's holder may have changed while the session was dormant.
         self.synchronize_session(now, connection);
         self.update_local_presence(now, user);
@@ -499,6 +505,14 @@ impl Coordinator {
                 let sender = (connection, user, headset);
                 self.recorders.add_receipts(now, sender, batch, self.snapshot.as_ref())
             }
+            Ok(HeadsetMessage::EvacuationReport(report)) => {
+                self.accept_evacuation_report(now, connection, report)
+            }
+            Ok(HeadsetMessage::RequestMessageChunk(request)) => {
+                if session.chunk_limiter.try_acquire(now) {
+                    self.send_message_chunk(now, connection, request);
+                }
+            }
             _ if !session.request_limiter.try_acquire(now) => {}
             Ok(HeadsetMessage::Rights(signed)) => self.accept_rights(now, &signed, None),
             Ok(HeadsetMessage::DeviceDetails(details)) => {
@@ -517,6 +531,9 @@ impl Coordinator {
                 if let Some(site) = details.site {
                     self.set_session_site(now, connection, SiteId(site));
                 }
+                if previous.near_site != details.near_site {
+                    self.synchronize_session_at(now, connection, Pace::Paced);
+                }
                 self.update_local_presence(now, holder);
                 self.report_session(now, user, headset);
             }
@@ -530,9 +547,20 @@ impl Coordinator {
             Ok(HeadsetMessage::RequestView(())) => self.send_whole_view(now, connection),
             Ok(HeadsetMessage::Statistics(statistics)) => {
                 session.statistics = Some(statistics);
+                self.record_access_point(
+                    now,
+                    connection,
+                    statistics.access_point.map(|point| point.bssid),
+                );
                 self.report_session(now, user, headset);
             }
-            Ok(_) | Err(DecodeMessageError::UnknownKind) => {}
+            Ok(HeadsetMessage::OfferEvacuations(offer)) => {
+                self.accept_offered_evacuations(now, connection, offer)
+            }
+            Ok(HeadsetMessage::EvacuationCommand(command)) => {
+                self.execute_evacuation_command(now, connection, command)
+            }
+            Ok(HeadsetMessage::Attach(_)) | Err(DecodeMessageError::UnknownKind) => {}
             Err(error) => {
                 tracing::warn!(%user, %error, "closing a headset's connection");
                 self.close_connection(now, connection);
@@ -554,6 +582,9 @@ impl Coordinator {
         let (subject, headset, user) = (session.subject, session.headset, session.user);
         if let Some(applied) = state.applied {
             session.views.record_confirmation(now, applied);
+        }
+        if state.is_reachable != previous.is_reachable {
+            self.record_reachability_change(now, connection);
         }
         if ends_discovery
             || state.is_reachable != previous.is_reachable

@@ -104,6 +104,7 @@ impl Coordinator {
         connection: ConnectionId,
         mut pace: Pace,
     ) {
+        self.update_session_evacuations(now, connection, pace);
         let Some(view) = self.update_session_routes(now, connection) else { return };
         let Some(session) = self.sessions.by_connection.get(&connection) else { return };
         let base = session.views.base.as_ref();
@@ -149,7 +150,8 @@ impl Coordinator {
         let snapshot = self.snapshot.as_ref()?;
         let user = snapshot.users.get(&user)?;
         if self.replica.recovery.may_forward() {
-            let alert_channels = self.alert_routes.get_slices(user.id);
+            let alert_channels =
+                self.collect_alert_slices(self.sessions.by_connection.get(&connection)?);
             self.set_session_channels(connection, &snapshot.collect_heard_channels(user));
             self.set_session_alert_channels(connection, alert_channels);
         }
@@ -178,9 +180,10 @@ impl Coordinator {
     /// Sends the user's new and ended alert channels at once. A headset ignores those that are older
     /// than its view, so they are also renewed before `view`. Returns whether that waits for a slot.
     fn update_alert_channels(&mut self, connection: ConnectionId, view: &View, pace: Pace) -> bool {
+        let Some(session) = self.sessions.by_connection.get(&connection) else { return false };
+        let slices = self.collect_alert_slices(session);
         let session = self.sessions.by_connection.get_mut(&connection);
         let Some((session, routes)) = session.zip(self.snapshot.as_ref()) else { return false };
-        let slices = self.alert_routes.get_slices(session.user);
         let current = AlertChannels { revision: routes.revision, slices };
         let sent = &mut session.sent_alert_channels;
         let is_outdated = !sent.slices.is_empty() && sent.revision < view.revision;

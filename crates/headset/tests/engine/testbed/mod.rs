@@ -11,6 +11,7 @@ use quayvox_control::{
     ChangeCommand, Config, Control, Event, HeadsetRequests, Outcome, Request, create_genesis,
 };
 use quayvox_headset::{Cue, HeadsetConfig, StoredState, TalkMode};
+use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::machine::Persistent;
 use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_protocol::storage::DiskState;
@@ -59,6 +60,8 @@ pub struct Testbed {
     pub paused_relay: Option<usize>,
     /// The voice datagrams sent over Wi-Fi, in both directions.
     pub datagram_count: u64,
+    /// The evacuations and roll calls that the control node has received.
+    pub evacuation_messages: Vec<RelayToControl>,
     relays_per_site: usize,
     pub control: Control,
     headset_requests: HeadsetRequests,
@@ -128,6 +131,7 @@ impl Testbed {
             lagging_relay: None,
             paused_relay: None,
             datagram_count: 0,
+            evacuation_messages: Vec::new(),
             control: Control::new(
                 Config::new(NodeId(1), snapshot.topology, SimulatedKeyring::new(Signer::Authority)),
                 disk,
@@ -208,6 +212,9 @@ impl Testbed {
         while let Some(event) = control.poll_event() {
             if let Event::RelayMessage { relay, message } = event {
                 self.headset_requests.handle_relay_message(control, times, relay, &message);
+                if matches!(message, RelayToControl::Evacuations(_) | RelayToControl::RollCall(_)) {
+                    self.evacuation_messages.push(message);
+                }
             }
         }
         while let Some(response) = control.poll_response() {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quayvox_harness::HarnessTime;
 use quayvox_protocol::access::{HeadsetMessage, RelayMessage};
 use quayvox_protocol::datagram::LineProbe;
+use quayvox_protocol::distribution::ControlToRelay;
 use quayvox_protocol::machine::{DatagramEndpoint, MAX_DATAGRAM_SIZE, MessageEndpoint, Timed};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::*;
@@ -57,6 +58,24 @@ impl Testbed {
         self.execute_command(hosts[0], TransportCommand::Close { connection });
         self.advance_millis(5);
         self.set_link_state(client_index, LinkState::Down);
+    }
+
+    /// Sends `message` to the client's primary, bypassing its engine.
+    pub fn inject_headset_message(&mut self, client_index: usize, message: HeadsetMessage) {
+        let hosts = [Host::Client(client_index), Host::Relay(self.get_primary_index(client_index))];
+        self.inject_message(hosts, message.into_bytes());
+    }
+
+    pub fn inject_control_message(&mut self, relay_index: usize, message: ControlToRelay) {
+        self.inject_message([Host::Control, Host::Relay(relay_index)], message.into_bytes());
+    }
+
+    fn inject_message(&mut self, hosts: [Host; 2], message: prost::bytes::Bytes) {
+        let connection = [hosts, [hosts[1], hosts[0]]]
+            .into_iter()
+            .find_map(|ends| self.network.find_connection(ends))
+            .expect("the hosts are connected");
+        self.execute_command(hosts[0], TransportCommand::Send { connection, message });
     }
 
     fn get_identity(&self, host: Host) -> Identity {

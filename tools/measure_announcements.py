@@ -4,6 +4,7 @@ It runs the program that QUAYVOX names. The scores are a model's, not listeners'
 """
 
 import argparse
+import difflib
 import tempfile
 import time
 from collections.abc import Iterator
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 from intelligibility import sounds
-from intelligibility.recognizer import Recognizer
+from intelligibility.recognizer import Recognizer, count_word_errors, normalize_text
 from intelligibility.sounds import RATE, Samples
 from local_cluster import Cluster, Headset, run_cluster, wait_until
 
@@ -91,15 +92,21 @@ def main() -> None:
         with run_cluster(Path(name)) as cluster:
             announcements = list(collect_announcements(cluster, language))
         (Path(name) / "model").mkdir()
-        recognizer, totals = Recognizer(Path(name) / "model"), np.zeros((2, 2), int)
-        for seed, (text, samples) in enumerate(announcements):
-            level = sounds.measure_weighted_rms(np.trim_zeros(samples)) * 10 ** (-SNR_DB / 20)
-            noisy = samples + level * sounds.generate_noise("engine", seed, len(samples))
-            counts = [recognizer.count_errors(text, x, language) for x in (samples, noisy)]
-            print(f"{counts[0][0]} and {counts[1][0]} errors: {text}")
-            totals += counts
-    for condition, (error_count, word_count) in zip(["quiet", "noise"], totals, strict=True):
-        print(f"{language}, {condition}: {error_count} errors in {word_count} words")
+        recognizer = Recognizer(Path(name) / "model")
+        candidates = [normalize_text(text) for text, _ in announcements]
+        for condition, noise_gain in [("quiet", 0), ("noise", 10 ** (-SNR_DB / 20))]:
+            totals = np.zeros(3, int)
+            for seed, (text, samples) in enumerate(announcements):
+                level = noise_gain * sounds.measure_weighted_rms(np.trim_zeros(samples))
+                noisy = samples + level * sounds.generate_noise("engine", seed, len(samples))
+                heard = normalize_text(recognizer.transcribe_speech(noisy, language))
+                nearest = difflib.get_close_matches(heard, candidates, n=1, cutoff=0)
+                totals += [*count_word_errors(text, heard), nearest == [candidates[seed]]]
+                print(f"  {text} -> {heard[:80]}")
+            print(
+                f"{language}, {condition}: {totals[0]} errors in {totals[1]} words; "
+                f"{totals[2]} of {len(candidates)} transcripts are nearest to their own text"
+            )
 
 
 if __name__ == "__main__":

@@ -81,16 +81,21 @@ class Recognizer:
         convert_model(directory)
         self.model = WhisperModel(str(directory), compute_type="int8", cpu_threads=4)
 
-    def count_errors(
-        self, expected_text: str, samples: Samples, language: str = "en"
-    ) -> tuple[int, int]:
-        """Return the word errors, which are at most the word count, and the word count."""
+    def transcribe_speech(self, samples: Samples, language: str = "en") -> str:
         audio = signal.resample_poly(samples, 1, 3).astype(np.float32)
         segments, _ = self.model.transcribe(
             audio, language, beam_size=1, temperature=0, without_timestamps=True, max_new_tokens=160
         )
-        expected = normalize_text(expected_text)
-        result = jiwer.process_words(expected, normalize_text(" ".join(x.text for x in segments)))
-        word_count = len(expected.split())
-        error_count = result.substitutions + result.deletions + result.insertions
-        return min(error_count, word_count), word_count
+        return " ".join(segment.text for segment in segments)
+
+    def count_errors(self, expected_text: str, samples: Samples) -> tuple[int, int]:
+        return count_word_errors(expected_text, self.transcribe_speech(samples))
+
+
+def count_word_errors(expected_text: str, text: str) -> tuple[int, int]:
+    """Return the word errors, which are at most the word count, and the word count."""
+    expected = normalize_text(expected_text)
+    result = jiwer.process_words(expected, normalize_text(text))
+    word_count = len(expected.split())
+    error_count = result.substitutions + result.deletions + result.insertions
+    return min(error_count, word_count), word_count

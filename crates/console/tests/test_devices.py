@@ -21,7 +21,7 @@ def test_a_rack_device_is_assigned_and_listed_when_it_needs_attention(
         console.submit_dialog(user=crew.talker)
         console.expect_change(f"Assign {label} to {crew.talker}")
         expect(row).to_contain_text(crew.talker)
-        console.page.get_by_label("Needs attention").check()
+        console.page.get_by_role("checkbox", name="Needs attention").check()
         expect(row).to_be_hidden()
         device.send_command("battery 9")
         expect(row).to_contain_text("Low battery")

@@ -102,7 +102,10 @@ fn the_header_declares_each_function_and_constant() {
         names.filter(|name| name.starts_with("quayvox_")).collect()
     };
     assert!(collect_functions(HEADER).contains("quayvox_get_error"));
-    assert_eq!(collect_functions(HEADER), collect_functions(include_str!("lib.rs")));
+    assert_eq!(
+        collect_functions(HEADER),
+        collect_functions(concat!(include_str!("lib.rs"), include_str!("enrolment.rs")))
+    );
     for definition in [
         format!("ABI_VERSION {ABI_VERSION}"),
         format!("SAMPLE_RATE {}", quayvox_audio::SAMPLE_RATE),

@@ -198,7 +198,7 @@ fn a_dispatcher_assigns_and_enrols_only_the_devices_of_their_sites() {
     ] {
         cluster.expect_failure(&format!("device {line} --token {token}"), 1, "outside");
     }
-    cluster.expect_failure("device assign Anna Cy", 1, "pooled device");
+    cluster.expect_failure("device assign Anna Cy", 1, "is a person");
     cluster.expect_failure("device enrol-rack --count 0", 1, "count must be in");
     cluster.run_line(&format!("device assign A1 007 --token {token}"));
     cluster.expect_failure(&format!("device assign A1 Anna --base-version {seen}"), 1, "A1");

@@ -1,10 +1,11 @@
 BUILD_PACKAGES := build-essential cmake pkg-config libasound2-dev
 TEST_PACKAGES := iptables libnss3-tools nftables procps prometheus \
 	chromium espeak-ng faketime flite iproute2 libasound2-plugins pocketsphinx-testdata pulseaudio pulseaudio-utils \
-	openssl python3-dev python3-venv shellcheck tmux dbus-daemon pipewire-pulse wireplumber
+	openssl python3-dev python3-venv shellcheck tmux dbus-daemon pipewire-pulse wireplumber \
+	baresip-core kamailio kamailio-tls-modules sip-tester
 QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
-ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios limits faults wifi audio console browser recording sweeps years)
+ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios limits faults wifi audio bridge console browser recording sweeps years)
 
 .PHONY: $(ACCEPTANCE_TARGETS) build voice-module c-library aarch64 demo test check lint acceptance bench package build-packages test-packages
 .NOTPARALLEL:
@@ -74,6 +75,12 @@ acceptance-audio: .venv/acceptance.installed
 		$(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-g722)
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_intelligibility.py
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_outage_speech.py
+
+# Needs root, for network namespaces.
+acceptance-bridge:
+	QUAYVOX=$(QUAYVOX) PYTHONPATH=tools $(PYTHON) testing/processes/check_bridge_speed.py
+	cargo run --locked --release --package quayvox-telephony --example codec_cost -- \
+		/usr/share/pocketsphinx/test/data/librivox/sense_and_sensibility_01_austen_64kb-0870.wav
 
 acceptance-console:
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/console_benchmark.py shift-change

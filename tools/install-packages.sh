@@ -21,3 +21,9 @@ apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
 ((EUID == 0)) || apt=(sudo "${apt[@]}")
 "${apt[@]}" update
 "${apt[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
+# Tests start their own Kamailio, but its package starts a service on port 5060.
+if [[ " ${missing_packages[*]} " == *" kamailio "* && -d /run/systemd/system ]]; then
+    systemctl=(systemctl)
+    ((EUID == 0)) || systemctl=(sudo systemctl)
+    "${systemctl[@]}" disable --now kamailio.service
+fi

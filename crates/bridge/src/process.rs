@@ -104,9 +104,8 @@ pub fn run_bridge(config: &NodeConfig) -> anyhow::Result<()> {
     };
     lines.add_credentials(stored.credentials);
     bridge.apply_directory(stored.directory);
-    let spawn_telephony =
-        |sip| crate::calls::spawn_telephony(sip, lines.clone(), shutdown_flag.clone());
-    let telephony = config.bridge.sip.as_ref().map(spawn_telephony).transpose()?;
+    let telephony =
+        crate::calls::spawn_telephony(&config.bridge, lines.clone(), shutdown_flag.clone())?;
     if telephony.is_none() {
         lines.set_trunk_problem(Some("its configuration has no bridge.sip section".into()));
     }

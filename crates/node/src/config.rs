@@ -43,6 +43,9 @@ pub struct NodeConfig {
 pub struct BridgeSection {
     /// The bridge parses it. Without it, the bridge runs only radio lines.
     pub sip: Option<toml::Table>,
+    /// Paths in `sip` are relative to it.
+    #[serde(skip)]
+    pub base_directory: PathBuf,
     /// The address of the interface for radios' IPv4 multicast; the default is the node's own.
     pub multicast_interface: Option<std::net::Ipv4Addr>,
 }
@@ -213,6 +216,9 @@ impl NodeConfig {
         let openid = config.control.openid.iter_mut().flat_map(OpenIdSection::iter_paths);
         for path in required.into_iter().chain(optional.into_iter().flatten()).chain(openid) {
             *path = base_directory.join(&path);
+        }
+        if config.bridge.sip.is_some() {
+            config.bridge.base_directory = base_directory.into();
         }
         Ok(config)
     }

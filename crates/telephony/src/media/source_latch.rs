@@ -39,7 +39,10 @@ impl SourceFilter {
                 Self::Any => is_free(),
                 Self::Addresses(addresses) => addresses.contains(&ip_address) && is_free(),
                 Self::Call { signalled, peer } => {
-                    candidate.address == *signalled
+                    // A socket with a wildcard address sends from any loopback address.
+                    let is_same_host = ip_address == signalled.ip()
+                        || ip_address.is_loopback() && signalled.ip().is_loopback();
+                    is_same_host && candidate.address.port() == signalled.port()
                         || [signalled.ip(), *peer].contains(&ip_address)
                             && is_free()
                             && current.is_none_or(|current| current.ssrc == candidate.ssrc)

@@ -20,6 +20,7 @@ use super::call::CallLink;
 use super::caller::protect_display_names;
 use super::config::{read_file, read_password};
 use super::media_ports::MediaPorts;
+use super::registration::RegistrationState;
 use super::transport::{
     MessageDiverter, PeerFilter, ScreenedSocket, accept_connections, bind_sockets, bind_tls,
 };
@@ -57,7 +58,7 @@ pub(super) struct Shared {
     tls_address: Option<SocketAddr>,
     authenticator: Mutex<Authenticator>,
     call_permits: Arc<Semaphore>,
-    registration: Mutex<(bool, Option<String>)>,
+    registration: Mutex<RegistrationState>,
     runtime: Handle,
     /// Each task of `spawn_task` holds a receiver.
     running_tasks: watch::Sender<()>,
@@ -82,17 +83,21 @@ impl Shared {
         self.authenticator.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn record_registration(&self, is_registered: bool, problem: Option<String>) {
-        *self.registration.lock().unwrap_or_else(PoisonError::into_inner) =
-            (is_registered, problem);
+    pub fn lock_registration(&self) -> MutexGuard<'_, RegistrationState> {
+        self.registration.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn create_contact(&self, transport: Transport) -> Uri {
-        let listener =
-            self.tls_address.filter(|_| transport == Transport::Tls).unwrap_or(self.address);
-        let address = SocketAddr::new(self.config.get_public_address(), listener.port());
+        let publish = |listener: SocketAddr| {
+            SocketAddr::new(self.config.get_public_address(), listener.port()).into()
+        };
+        // Without a TLS listener, the PBX reaches the bridge only over the registered connection.
+        let tls_address = (transport == Transport::Tls).then(|| {
+            self.tls_address.map(publish).or_else(|| self.lock_registration().source.clone())
+        });
+        let address = tls_address.flatten().unwrap_or_else(|| publish(self.address));
         let user = self.config.pbx.as_ref().map_or("bridge", |pbx| &pbx.username);
-        outgoing::create_uri(Some(user), address.into(), transport)
+        outgoing::create_uri(Some(user), address, transport)
     }
 
     pub fn create_call(
@@ -179,12 +184,11 @@ impl SipAgent {
 
     pub fn get_status(&self) -> SipStatus {
         let shared = &self.shared;
-        let (is_registered, registration_problem) =
-            shared.registration.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let registration = shared.lock_registration();
         SipStatus {
             call_count: shared.config.max_calls - shared.call_permits.available_permits(),
-            is_registered,
-            registration_problem,
+            is_registered: registration.is_registered,
+            registration_problem: registration.problem.clone(),
             refused_call_count: shared.refused_call_count.load(Ordering::Relaxed),
             unknown_source_count: shared.filter.dropped_count.load(Ordering::Relaxed),
         }

@@ -175,6 +175,11 @@ impl SipConfig {
             "pbx.ca_file",
             "it is required with transport = \"tls\"",
         )?;
+        require(
+            pbx.transport != SipTransport::Tls || pbx.register || self.tls.is_some(),
+            "tls",
+            "it is required for a TLS trunk, unless pbx.register is true",
+        )?;
         let is_token = |text: &str| {
             !text.is_empty()
                 && text.chars().all(|c| c.is_ascii_alphanumeric() || "+-._".contains(c))

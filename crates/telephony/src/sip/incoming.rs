@@ -181,6 +181,10 @@ fn offer_call(
         answer_sequence: acceptance.answer_sequence,
         permit: Some(permit),
     };
+    // `rsipstack` adds the transport of the first hop to the target, which is wrong behind a proxy.
+    if request.header_value("Record-Route").is_some() {
+        session.set_remote_target(request);
+    }
     Ok((session, acceptance))
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rsipstack::dialog::authenticate::Credential;
 use rsipstack::dialog::registration::Registration;
-use rsipstack::sip::StatusCode;
+use rsipstack::sip::{HostWithPort, StatusCode};
 use tokio::time::{sleep, timeout};
 
 use super::PbxConfig;
@@ -20,6 +20,14 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// A PBX may block a source that repeats a wrong password quickly.
 const REFUSAL_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct RegistrationState {
+    pub is_registered: bool,
+    pub problem: Option<String>,
+    /// The bridge's address as the PBX sees it.
+    pub source: Option<HostWithPort>,
+}
 
 pub(super) async fn maintain_registration(shared: Arc<Shared>, pbx: PbxConfig) {
     let anonymous = || Credential { username: pbx.username.clone(), ..Credential::default() };
@@ -60,8 +68,11 @@ pub(super) async fn maintain_registration(shared: Arc<Shared>, pbx: PbxConfig) {
             };
             let problem =
                 cause.map(|cause| format!("cannot register at the PBX {}: {cause}", pbx.address));
-            shared
-                .record_registration(is_active && problem.is_none(), problem.filter(|_| is_active));
+            *shared.lock_registration() = RegistrationState {
+                is_registered: is_active && problem.is_none(),
+                problem: problem.filter(|_| is_active),
+                source: registration.public_address.clone(),
+            };
         }
         if !is_active && shared.is_stopping() {
             return;

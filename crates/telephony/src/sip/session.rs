@@ -4,10 +4,10 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rsipstack::dialog::dialog::{DialogState, DialogStateReceiver, TerminatedReason};
+use rsipstack::dialog::dialog::{Dialog, DialogState, DialogStateReceiver, TerminatedReason};
 use rsipstack::dialog::invite_dialog::InviteDialog;
 use rsipstack::sip::prelude::HeadersExt;
-use rsipstack::sip::{Header, Method, Request, Response, StatusCode};
+use rsipstack::sip::{Header, Method, Request, Response, StatusCode, typed};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
@@ -96,6 +96,16 @@ impl Session {
         self.link.send_update(Update::Media(Box::new(plan)));
     }
 
+    /// Addresses later requests to the Contact of `request`, exactly as it is written.
+    pub fn set_remote_target(&self, request: &Request) {
+        if let Ok(header) = request.contact_header()
+            && let Ok(contact) = typed::Contact::parse(header.value())
+        {
+            Dialog::Invite(self.dialog.clone())
+                .set_remote_target(contact.uri, Some(header.clone()));
+        }
+    }
+
     pub fn apply_answer(&self, answer: &[u8]) -> Result<(), EndReason> {
         let plan = self.negotiator.handle_answer(answer);
         plan.map(|plan| self.apply_plan(plan)).map_err(|error| EndReason::Failed(error.to_string()))
@@ -169,6 +179,7 @@ impl Session {
                 };
                 match result {
                     Ok(Acceptance { headers, body, timer, plan, answer_sequence }) => {
+                        self.set_remote_target(&request);
                         (self.timer, self.answer_sequence) = (timer, answer_sequence);
                         plan.into_iter().for_each(|plan| self.apply_plan(plan));
                         handle.respond(StatusCode::OK, Some(headers), body).await

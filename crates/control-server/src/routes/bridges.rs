@@ -1,6 +1,9 @@
 //! The endpoints that a bridge calls with its own certificate. None needs a majority.
 
-use axum::Extension;
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
 use quayvox_api::types::*;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::{HeadsetId, NodeId};
@@ -18,11 +21,20 @@ pub fn build_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(report_bridge)).routes(routes!(certify_slots))
 }
 
-fn require_bridge(server: &Server, state: &NodeState, peer: Peer) -> HttpResult<NodeId> {
-    let Some(identity @ Identity::Bridge(node)) = server.authorities.authenticate_peer(peer) else {
-        return Err(HttpError::new(ErrorCode::Forbidden, "this needs a bridge's credentials"));
-    };
-    require_member(&state.snapshot, identity).map(|()| node)
+/// The holder of the credentials of a bridge that was not removed.
+struct Bridge(NodeId);
+
+impl FromRequestParts<Arc<Server>> for Bridge {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> HttpResult<Self> {
+        let peer = parts.extensions.get::<Peer>();
+        let identity = peer.and_then(|peer| server.authorities.authenticate_peer(*peer));
+        let Some(identity @ Identity::Bridge(node)) = identity else {
+            return Err(HttpError::new(ErrorCode::Forbidden, "this needs a bridge's credentials"));
+        };
+        require_member(&server.control.get_state().snapshot, identity).map(|()| Self(node))
+    }
 }
 
 /// Report a bridge's calls, and get its lines and this node's votes; needs its TLS client certificate
@@ -30,11 +42,10 @@ fn require_bridge(server: &Server, state: &NodeState, peer: Peer) -> HttpResult<
     responses((status = OK, body = Object)))]
 async fn report_bridge(
     server: Anonymous,
-    Extension(peer): Extension<Peer>,
+    Bridge(bridge): Bridge,
     Json(report): Json<BridgeReport>,
 ) -> JsonResult<BridgeUpdate> {
     let state = server.control.get_state();
-    let bridge = require_bridge(&server, &state, peer)?;
     let is_outdated = report.directory_digest != compute_directory_digest(&state.snapshot);
     Ok(Json(BridgeUpdate {
         votes: state.bridges.record_report(bridge, report),
@@ -48,11 +59,11 @@ async fn report_bridge(
     responses((status = OK, body = Object)))]
 async fn certify_slots(
     server: Anonymous,
-    Extension(peer): Extension<Peer>,
+    Bridge(bridge): Bridge,
     Json(request): Json<SlotCertificateRequest>,
 ) -> JsonResult<SlotCertificates> {
     let state = server.control.get_state();
-    let headset = HeadsetId(require_bridge(&server, &state, peer)?.0);
+    let headset = HeadsetId(bridge.0);
     let count = request.users.len();
     if count > MAX_CERTIFICATE_COUNT {
         let message =

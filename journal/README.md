@@ -90,6 +90,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Mass emergencies](mass-emergencies.md)
 - [An alert's location, and its escalation](alert-location-and-escalation.md)
 - [Webhooks without a majority](webhooks.md)
+- [Announcements](announcements.md)
 - [An index and checkpoints for questions about the past](history-index.md)
 - [The talk selection](talk-selection.md)
 - [Requests from headsets, calls and the device lock](headset-requests.md)

@@ -3,6 +3,7 @@
 
 mod administration_archive;
 mod analysis;
+mod announcements;
 mod archive_verification;
 mod audit_archive;
 mod audit_indexer;

@@ -1,6 +1,6 @@
 //! Who gets an emergency alert.
 
-use crate::{Channel, ChannelId, SiteId, Snapshot, User, UserId, UserKind};
+use crate::{Channel, ChannelId, Profile, SiteId, Snapshot, User, UserId, UserKind};
 
 /// A larger channel is never a crew.
 const MAX_CREW_SIZE: usize = 64;
@@ -20,7 +20,8 @@ impl Snapshot {
         sender: UserId,
         former_channels: &[ChannelId],
     ) -> Vec<UserId> {
-        let is_person = |id: &&UserId| self.users[*id].kind != UserKind::Browser;
+        let can_hear = |id: &&UserId| self.users[*id].profile != Profile::Announcement;
+        let is_person = |id: &&UserId| self.users[*id].kind != UserKind::Browser && can_hear(id);
         let count_members = |channel: &Channel| {
             channel.listeners.iter().filter(is_person).take(MAX_CREW_SIZE + 1).count()
         };
@@ -37,7 +38,7 @@ impl Snapshot {
             .collect();
         let best_rank = candidates.iter().map(|(rank, _)| *rank).min();
         let crews = candidates.iter().filter(|(rank, _)| Some(*rank) == best_rank);
-        crews.flat_map(|(_, channel)| channel.listeners.iter().copied()).collect()
+        crews.flat_map(|(_, channel)| channel.listeners.iter().filter(can_hear).copied()).collect()
     }
 
     /// Returns whether `dispatcher` gets an alert that `sender` raised at `alert_site`.

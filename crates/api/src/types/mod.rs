@@ -1,6 +1,7 @@
 //! JSON bodies and query parameters. Times are RFC 3339.
 
 mod access;
+mod announcements;
 mod board;
 mod certificates;
 mod changes;
@@ -20,6 +21,7 @@ mod voice;
 mod webhooks;
 
 pub use access::*;
+pub use announcements::*;
 pub use board::*;
 pub use certificates::*;
 pub use changes::*;

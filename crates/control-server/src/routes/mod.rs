@@ -2,6 +2,7 @@
 
 mod access;
 pub mod alerts;
+mod announcements;
 mod audit;
 mod bridges;
 mod changes;
@@ -79,6 +80,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
     let (router, mut document) = ApiRouter::with_openapi(ApiDocument::openapi())
         .merge(access::build_router())
         .merge(alerts::build_router())
+        .merge(announcements::build_router())
         .merge(audit::build_router())
         .merge(bridges::build_router())
         .merge(changes::build_router())

@@ -2,6 +2,7 @@
 
 mod access;
 mod alerts;
+mod announcements;
 mod audit;
 mod authority;
 mod changes;
@@ -108,6 +109,9 @@ enum Command {
     /// Name access points
     #[command(subcommand, after_help = "Example:\n  quayvox ctl place import access-points.csv")]
     Place(places::PlaceCommand),
+    /// Play an audio file to a channel, once
+    #[command(after_help = "Example:\n  quayvox ctl announce 'All call' storm-warning.mp3")]
+    Announce(announcements::AnnounceArguments),
     /// Post emergencies, evacuations and problems to other systems
     #[command(subcommand, after_help = "Example:\n  quayvox ctl webhook list")]
     Webhook(webhooks::WebhookCommand),
@@ -206,6 +210,7 @@ async fn dispatch_command(
         Command::Schedule(command) => schedules::run_command(command, &context?).await,
         Command::Roster(command) => rosters::run_command(command, &context?).await,
         Command::Recording(command) => recordings::run_command(command, &context?).await,
+        Command::Announce(arguments) => announcements::run_command(arguments, &context?).await,
         Command::Webhook(command) => webhooks::run_command(command, &context?).await,
         Command::Evacuation(command) => evacuations::run_command(command, &context?).await,
         Command::Place(command) => places::run_command(command, &context?).await,

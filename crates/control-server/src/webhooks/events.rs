@@ -2,13 +2,14 @@
 //! events the same ids; only the primary node derives those of problems.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use data_encoding::HEXLOWER;
 use jiff::Timestamp;
 use quayvox_api::types::{Alert, Problem, WebhookDetails, WebhookEvent, WebhookEventKind as Kind};
-use quayvox_control::{AlertLog, AlertRecord};
+use quayvox_control::{AlertLog, AlertRecord, EvacuationRecord};
 use quayvox_routing::SiteId;
 use ring::digest;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,7 @@ pub(super) struct Event {
     pub kind: Kind,
     /// The events of one subject are posted in order.
     pub subject: String,
+    /// It decides which webhooks get the event, and when that expires.
     pub time_ms: i64,
     /// An encoded `WebhookEvent`.
     pub body: String,
@@ -36,11 +38,11 @@ pub(super) struct Event {
 }
 
 impl Event {
-    /// `occurrence` distinguishes the events of one `kind`.
+    /// `occurrence` distinguishes the events of one `kind`. The body shows `timestamp_ms`.
     pub fn new(
         (kind, occurrence): (Kind, &str),
         subject: String,
-        time_ms: i64,
+        [time_ms, timestamp_ms]: [i64; 2],
         text: String,
         details: Option<WebhookDetails>,
     ) -> Arc<Self> {
@@ -48,8 +50,10 @@ impl Event {
             Some(WebhookDetails::Problem(problem)) => Some(problem.clone()),
             _ => None,
         };
-        let (id, timestamp) =
-            (format_id(kind, occurrence), Timestamp::from_millisecond(time_ms).unwrap_or_default());
+        let (id, timestamp) = (
+            format_id(kind, occurrence),
+            Timestamp::from_millisecond(timestamp_ms).unwrap_or_default(),
+        );
         let body = WebhookEvent { id: id.clone(), kind, timestamp, text, details };
         let body = serde_json::to_string(&body).expect("an event serializes to JSON");
         Arc::new(Self { id, kind, subject, time_ms, body, problem })
@@ -64,35 +68,63 @@ fn format_id(kind: Kind, occurrence: &str) -> String {
     format!("{kind}-{occurrence}")
 }
 
+pub(super) struct StepFilter<'a> {
+    pub outbox: &'a Outbox,
+    /// From the first webhook's addition, or the start of the retention, until now.
+    pub window: RangeInclusive<i64>,
+}
+
+impl StepFilter<'_> {
+    /// Returns the new ones of the `steps` of the alert or evacuation `id`, each with the times for
+    /// `Event::new`. Neither a long outage nor a wrong clock may hide what goes on, or its end.
+    pub fn select_steps(
+        &self,
+        id: &str,
+        is_ongoing: bool,
+        steps: Vec<(Kind, i64)>,
+    ) -> Vec<(Kind, [i64; 2])> {
+        let is_known = |kind| self.outbox.has_event(&format_id(kind, id));
+        let is_followed = is_ongoing || steps.first().is_some_and(|(kind, _)| is_known(*kind));
+        let new = steps.into_iter().filter(|(kind, _)| !is_known(*kind));
+        let selected = new.filter_map(|(kind, timestamp_ms)| {
+            let time_ms = self.window.contains(&timestamp_ms).then_some(timestamp_ms);
+            Some((kind, [time_ms.or(is_followed.then_some(*self.window.end()))?, timestamp_ms]))
+        });
+        selected.collect()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct EventSource {
-    /// The log at the previous `derive_alert_events`.
+    /// The log at the previous `derive_events`.
     known_log: AlertLog,
     /// Since when each problem's presence has differed from its latest event, by subject.
     changed_problems: BTreeMap<String, Instant>,
 }
 
 impl EventSource {
-    /// Returns the events that `outbox` lacks, in the order of their times for each alert.
-    pub fn derive_alert_events(&mut self, state: &NodeState, outbox: &Outbox) -> Vec<Arc<Event>> {
+    /// Returns the events of evacuations and alerts that `outbox` lacks, in order for each subject.
+    pub fn derive_events(&mut self, state: &NodeState, outbox: &Outbox) -> Vec<Arc<Event>> {
         let now_ms = state.clock.get_time().as_millisecond();
+        let webhooks = state.webhooks.iter_webhooks();
+        let added_at_ms = webhooks.map(|webhook| webhook.added_at_ms).min().unwrap_or(i64::MAX);
+        let window = added_at_ms.max(now_ms - RETENTION_MS)..=now_ms;
+        let (filter, mut events) = (StepFilter { outbox, window }, Vec::new());
+        let mut evacuations = Vec::from_iter(state.known_evacuations.iter_records());
+        evacuations.sort_by_key(|record| record.evacuation.serial);
+        for record in evacuations {
+            events.extend(derive_evacuation_events(record, &filter));
+        }
         let previous = std::mem::replace(&mut self.known_log, state.alerts.clone());
         let recent =
             state.unlogged_alerts.collect_records(&state.alerts, now_ms - UNLOGGED_WINDOW_MS);
-        let webhooks = state.webhooks.iter_webhooks();
-        let first_ms = webhooks.map(|webhook| webhook.added_at_ms).min().unwrap_or(i64::MAX);
-        let mut events = Vec::new();
         for record in recent.into_iter().chain(state.alerts.iter_changes(&previous)) {
-            let id = record.alert.id.to_string();
-            for (kind, time_ms) in list_alert_steps(state, record) {
-                if time_ms >= first_ms.max(now_ms - RETENTION_MS)
-                    && !outbox.has_event(&format_id(kind, &id))
-                {
-                    let alert = describe_records(state, vec![record]).remove(0);
-                    let text = describe_alert_step(kind, &alert);
-                    let details = Some(WebhookDetails::Emergency(Box::new(alert)));
-                    events.push(Event::new((kind, &id), id.clone(), time_ms, text, details));
-                }
+            let (id, steps) = (record.alert.id.to_string(), list_alert_steps(state, record));
+            for (kind, times) in filter.select_steps(&id, record.alert.is_open(), steps) {
+                let alert = describe_records(state, vec![record]).remove(0);
+                let text = describe_alert_step(kind, &alert);
+                let details = Some(WebhookDetails::Emergency(Box::new(alert)));
+                events.push(Event::new((kind, &id), id.clone(), times, text, details));
             }
         }
         events
@@ -130,13 +162,30 @@ impl EventSource {
             let prefix = if kind == Kind::ProblemEnded { "Ended: " } else { "" };
             let text = format!("{prefix}{}", problem.message);
             let details = Some(WebhookDetails::Problem(problem.clone()));
-            Some(Event::new((kind, &occurrence), subject, time_ms, text, details))
+            Some(Event::new((kind, &occurrence), subject, [time_ms; 2], text, details))
         });
         events.collect()
     }
 }
 
-fn list_alert_steps(state: &NodeState, record: &AlertRecord) -> impl Iterator<Item = (Kind, i64)> {
+fn derive_evacuation_events(record: &EvacuationRecord, filter: &StepFilter) -> Vec<Arc<Event>> {
+    let EvacuationRecord { evacuation, site_name: site, .. } = record;
+    let (id, drill) = (evacuation.id.to_string(), evacuation.is_drill);
+    let mut steps = vec![(Kind::EvacuationStarted, evacuation.start.time_ms)];
+    steps.extend(evacuation.end.as_ref().map(|end| (Kind::EvacuationEnded, end.time_ms)));
+    let steps = filter.select_steps(&id, evacuation.is_active(), steps).into_iter();
+    let events = steps.map(|(kind, times)| {
+        let end = evacuation.end.as_ref().filter(|_| kind == Kind::EvacuationEnded);
+        let (verb, order) = end.map_or(("started", &evacuation.start), |end| ("ended", end));
+        let noun = if drill { "an evacuation drill" } else { "an evacuation" };
+        let (text, by) = (format!("{} {verb} {noun} of {site}.", order.name), order.name.clone());
+        let details = WebhookDetails::Evacuation { id: id.clone(), site: site.clone(), drill, by };
+        Event::new((kind, &id), format!("evacuation {site}"), times, text, Some(details))
+    });
+    events.collect()
+}
+
+fn list_alert_steps(state: &NodeState, record: &AlertRecord) -> Vec<(Kind, i64)> {
     let alert = state.build_current_alert(record);
     let acknowledged_at_ms = record.get_acknowledgement_time_ms();
     let timeout = state.snapshot.topology.get_escalation_timeout(SiteId(alert.site));
@@ -147,7 +196,7 @@ fn list_alert_steps(state: &NodeState, record: &AlertRecord) -> impl Iterator<It
         alert.is_escalated.then_some((Kind::EmergencyEscalated, escalated_at_ms)),
         acknowledged_at_ms.map(|time_ms| (Kind::EmergencyAcknowledged, time_ms)),
     ];
-    steps.into_iter().flatten()
+    steps.into_iter().flatten().collect()
 }
 
 fn describe_alert_step(kind: Kind, alert: &Alert) -> String {

@@ -145,7 +145,7 @@ impl Webhooks {
 pub async fn post_test_event(webhook: &Webhook, time: Timestamp) -> Result<(), PostError> {
     let id = (WebhookEventKind::Test, &*format!("{:016x}", rand::random::<u64>()));
     let text = "This is a test of the webhook.".into();
-    let event = Event::new(id, String::new(), time.as_millisecond(), text, None);
+    let event = Event::new(id, String::new(), [time.as_millisecond(); 2], text, None);
     let client = block_in_place(|| post::connect(webhook))?;
     post::post_event(&client, webhook, &event, time, TEST_TIMEOUT).await
 }
@@ -179,7 +179,7 @@ fn collect_events(
     let delivery = &mut *webhooks.lock_state();
     delivery.outbox.set_webhooks(now, &state.webhooks);
     delivery.outbox.remove_expired(time_ms);
-    let mut events = source.derive_alert_events(state, &delivery.outbox);
+    let mut events = source.derive_events(state, &delivery.outbox);
     if let Some(problems) = problems {
         events.extend(source.derive_problem_events(now, time_ms, &problems, &delivery.outbox));
     } else if !is_primary {

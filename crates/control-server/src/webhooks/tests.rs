@@ -16,7 +16,7 @@ fn create_node(now: Instant) -> DeliveryState {
 }
 
 fn add_event(node: &mut DeliveryState, now: Instant, kind: Kind, subject: &str) {
-    let event = Event::new((kind, subject), subject.into(), ADDED_AT_MS, String::new(), None);
+    let event = Event::new((kind, subject), subject.into(), [ADDED_AT_MS; 2], String::new(), None);
     node.outbox.add_event(now, ADDED_AT_MS, event);
 }
 
@@ -111,7 +111,7 @@ fn a_receiver_gets_no_event_from_before_its_addition_or_past_the_retention() {
     let now = Instant::now();
     let mut node = create_node(now);
     let event =
-        Event::new((Kind::Test, "early"), String::new(), ADDED_AT_MS - 1, String::new(), None);
+        Event::new((Kind::Test, "early"), String::new(), [ADDED_AT_MS - 1; 2], String::new(), None);
     node.outbox.add_event(now, ADDED_AT_MS, event);
     add_event(&mut node, now, Kind::EmergencyRaised, "1");
     assert_eq!(node.describe_delivery(WEBHOOK).0, 1);
@@ -142,4 +142,19 @@ fn a_lasting_problem_starts_and_ends_once_across_a_change_of_the_primary() {
     copy_records(&first, &mut second, start);
     assert_eq!(observe(&mut second, 30..50, &problems), []);
     assert_eq!(observe(&mut second, 50..70, &[]), [Kind::ProblemEnded]);
+}
+
+#[test]
+fn a_wrong_clock_hides_neither_an_ongoing_evacuation_nor_its_end() {
+    let now = Instant::now();
+    let mut node = create_node(now);
+    let select_steps = |node: &DeliveryState, is_ongoing, steps: &[_]| {
+        let filter = events::StepFilter { outbox: &node.outbox, window: 1000..=2000 };
+        filter.select_steps("1", is_ongoing, steps.into())
+    };
+    let steps = [(Kind::EvacuationStarted, 5), (Kind::EvacuationEnded, 6)];
+    assert_eq!(select_steps(&node, false, &steps), []);
+    assert_eq!(select_steps(&node, true, &steps[..1]), [(Kind::EvacuationStarted, [2000, 5])]);
+    add_event(&mut node, now, Kind::EvacuationStarted, "1");
+    assert_eq!(select_steps(&node, false, &steps), [(Kind::EvacuationEnded, [2000, 6])]);
 }

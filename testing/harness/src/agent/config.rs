@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quayvox_headset::{HeadsetConfig, RepairConfig};
-use quayvox_routing::{SiteId, Topology, UserId};
+use quayvox_routing::{Profile, SiteId, Topology, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::network::StationSpec;
@@ -15,6 +15,8 @@ use crate::scenario::{DeviceDelays, PopulationConfig, Scenario};
 pub struct AgentConfig {
     pub user_index: usize,
     pub user: UserId,
+    /// What the engine is told. A page that is told nothing relies on its relays' enforcement.
+    pub profile: Profile,
     pub site: usize,
     pub station: StationSpec,
     /// The radio dozes, whatever the client asks.
@@ -40,6 +42,12 @@ impl AgentConfig {
         Self {
             user_index,
             user: user.id,
+            profile: match user.profile {
+                Profile::Page if headset_index != user_index || user_index % 2 == 1 => {
+                    Profile::Standard
+                }
+                profile => profile,
+            },
             site: user.site,
             station: StationSpec {
                 headset_index,
@@ -78,6 +86,7 @@ impl AgentConfig {
     /// `site` is the cluster's id of `self.site`.
     pub fn build_headset_config(&self, site: SiteId, topology: Arc<Topology>) -> HeadsetConfig {
         HeadsetConfig {
+            profile: self.profile,
             device_delay: self.device_delays.earpiece,
             is_decoding: self.is_decoding,
             // Cue sounds and gain control would alter the tones.

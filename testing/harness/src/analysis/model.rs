@@ -3,8 +3,8 @@
 
 use std::ops::Range;
 
-use quayvox_routing::{ChannelId, Revision, UserId};
-use rustc_hash::FxHashMap;
+use quayvox_routing::{ChannelId, Profile, Revision, UserId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::history::{ChangeRecord, History, OperationRecord};
 use crate::scheduler::ChangeOutcome;
@@ -35,6 +35,9 @@ pub(super) struct RoutingModel {
     spans: FxHashMap<UserId, Vec<Span>>,
     /// Each user that was ever a member of the channel.
     members: FxHashMap<ChannelId, Vec<UserId>>,
+    /// Only a first headset talks, so a page's user has no speak right in a safety-critical channel.
+    pages: FxHashSet<UserId>,
+    safety_critical_channels: FxHashSet<ChannelId>,
 }
 
 impl RoutingModel {
@@ -42,6 +45,10 @@ impl RoutingModel {
     /// of the requests is the order in which they apply.
     pub fn new(history: &History) -> Self {
         let (mut model, population) = (Self::default(), &history.population);
+        let pages = population.users.iter().filter(|user| user.profile == Profile::Page);
+        model.pages.extend(pages.map(|user| user.id));
+        let lifts = population.channels.iter().filter(|channel| channel.safety_critical);
+        model.safety_critical_channels.extend(lifts.map(|channel| channel.id));
         let setup = Some((HarnessTime(0), Revision::default()));
         for user in &population.users {
             model.begin_span(user.id, Right::Unmuted, setup);
@@ -141,6 +148,12 @@ impl RoutingModel {
         right: Right,
         acknowledgement: Option<(HarnessTime, Revision)>,
     ) {
+        if let Right::Speak(channel) = right
+            && self.pages.contains(&user)
+            && self.safety_critical_channels.contains(&channel)
+        {
+            return;
+        }
         let (start, revision) = acknowledgement.unwrap_or_else(|| {
             let previous_end = self.iter_spans(user, right).last().map(|span| span.revisions.end);
             (HarnessTime::NEVER, previous_end.unwrap_or_default())

@@ -1,10 +1,11 @@
 //! The nodes, users and channels that a scenario describes.
 
+mod profiles;
 mod setup;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use quayvox_routing::{ChannelId, HeadsetId, UserId};
+use quayvox_routing::{ChannelId, HeadsetId, Profile, UserId};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +65,9 @@ pub struct UserSpec {
     /// In a scenario with emergencies, each site's first online user.
     #[serde(default)]
     pub dispatcher: bool,
+    /// Of the first headset.
+    #[serde(default, skip_serializing_if = "Profile::is_standard")]
+    pub profile: Profile,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,6 +115,7 @@ impl Population {
                     site,
                     access_point: 0,
                     dispatcher: false,
+                    profile: Profile::Standard,
                 })
                 .collect(),
             online_count: config.online_users,
@@ -150,6 +155,7 @@ impl Population {
                 &mut create_rng(scenario.seed, "group", index as u64),
             );
         }
+        population.assign_profiles(scenario);
         population
     }
 

@@ -1,9 +1,12 @@
 //! The routing changes that create a population.
 
 use quayvox_routing::operation::{
-    AddChannel, AddHeadset, AddUser, SetEscalationTimeout, SetNodeRoom, UpdateSite,
+    AddChannel, AddExternalUser, AddHeadset, AddUser, SetEscalationTimeout, SetHeadsetProfile,
+    SetNodeRoom, UpdateSite,
 };
-use quayvox_routing::{Change, ChannelId, DEFAULT_ESCALATION_TIMEOUT_S, Operation, UserId};
+use quayvox_routing::{
+    Change, ChannelId, DEFAULT_ESCALATION_TIMEOUT_S, Operation, Profile, UserId,
+};
 
 use super::{HEADSET_IDS, Population};
 
@@ -33,17 +36,20 @@ impl Population {
         }));
         for user in &self.users {
             let site = Some(get_site_name(user.site));
-            operations.push(
-                AddUser {
-                    name: user.name.clone(),
-                    site,
-                    dispatcher: user.dispatcher,
-                    number: None,
+            let (name, dispatcher, profile) =
+                (user.name.clone(), user.dispatcher, user.profile.into());
+            operations.push(match user.profile {
+                Profile::Guest => {
+                    AddExternalUser { name, site, profile, expires_at_ms: None }.into()
                 }
-                .into(),
-            );
-            operations
-                .push(AddHeadset { user: user.name.clone(), headset: HEADSET_IDS[0].0 }.into());
+                _ => AddUser { name, site, dispatcher, number: None }.into(),
+            });
+            let headset = HEADSET_IDS[0].0;
+            operations.push(AddHeadset { user: user.name.clone(), headset }.into());
+            if user.profile == Profile::Page {
+                operations
+                    .push(SetHeadsetProfile { user: user.name.clone(), headset, profile }.into());
+            }
         }
         for &index in &self.second_headset_users {
             operations.push(

@@ -100,6 +100,12 @@ pub struct PopulationConfig {
     /// Online users who also have a second headset, which only listens.
     #[serde(default)]
     pub second_headset_percent: f64,
+    /// Online users whose first headset is a worker's page. Every second one ignores its limits.
+    #[serde(default)]
+    pub page_percent: f64,
+    /// Online users who are guests.
+    #[serde(default)]
+    pub guest_percent: f64,
     #[serde(default)]
     pub site_skew: f64,
     #[serde(default)]

@@ -189,6 +189,10 @@ fn check_scenario(scenario: &Scenario, options: &LoadtestOptions) -> anyhow::Res
         !is_cluster_external || scenario.network.wan == LinkConfig::default(),
         "--cluster cannot impair the links between existing servers; remove [network.wan]"
     );
+    ensure!(
+        scenario.population.page_percent + scenario.population.guest_percent == 0.0,
+        "page_percent and guest_percent need `quayvox simulate`"
+    );
     for event in scenario.expand_events() {
         let name: &str = (&event.action).into();
         ensure!(!event.action.is_simulator_only(), "action {name:?} needs `quayvox simulate`");

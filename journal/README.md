@@ -40,6 +40,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Rendering the board](console-rendering.md)
 - [Ending a session, and surviving a control node](console-sessions.md)
 - [Browser voice](browser-voice.md)
+- [The worker's page](worker-page.md)
 - [Facts that the log does not store](derived-audit-facts.md)
 
 ## Relays

@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import heapq
+import json
 import math
 import multiprocessing
 import os
@@ -111,3 +112,9 @@ def run_impaired_link(index: int, outage_ms: float = 0, seed: int = 0) -> Iterat
         forwarder.join()
         for descriptor in [*devices, namespace]:
             os.close(descriptor)
+
+
+def count_sent_bytes(index: int) -> int:
+    """Returns the size of all IP packets that have entered link `index` towards its client."""
+    output = subprocess.check_output(["ip", "-json", "-stats", "link", "show", f"wifi{index}"])
+    return int(json.loads(output)[0]["stats64"]["tx"]["bytes"])

@@ -2,6 +2,7 @@
 the binary's path. Each result is one line of JSON.
 
 link    delay and concealment in both directions and in a WebRTC call, on the reference link
+page    the worker's page: from its link to being heard, its first load, and the delay each way
 crash   the speech that a crash of the browser's primary relay costs
 board   the speech that a busy board costs
 alert   the time from the emergency button to the sender's voice
@@ -25,7 +26,7 @@ from typing import Any
 
 import numpy as np
 from console_timing import build_roster
-from impaired_link import run_impaired_link, unshare_network
+from impaired_link import count_sent_bytes, run_impaired_link, unshare_network
 from local_cluster import run_cluster, run_process, wait_until
 from playwright.sync_api import BrowserType, Page, sync_playwright
 from speech_delay import measure_delays_ms, summarize_delays
@@ -33,8 +34,11 @@ from speech_scoring import load_utterances
 from voice_testbed import (
     SAMPLE_RATE,
     VoicePage,
+    WorkerPage,
     create_account,
+    generate_tone,
     launch_voice_browser,
+    measure_tone,
     prepare_chromium,
     request_status,
     run_native_client,
@@ -45,9 +49,14 @@ Result = dict[str, Any]
 
 BROWSER, NATIVE, WEBRTC_TALKER, WEBRTC_LISTENER = range(4)
 DIRECTIONS = {"browser_to_native": (BROWSER, NATIVE), "native_to_browser": (NATIVE, BROWSER)}
-ACCOUNT, USER, CHANNEL = "dispatcher", "driver", "measured"
+ACCOUNT, USER, WORKER, CHANNEL = "dispatcher", "driver", "lasher", "measured"
+PHONE = {"viewport": {"width": 390, "height": 720}, "has_touch": True, "is_mobile": True}
+TONE_FREQUENCY = 2200
+HEARD_RMS = 0.005
 FRAME_MS = 20
 MAX_DELAY_MS = 150
+MAX_ENROLMENT_S = 30
+MAX_FIRST_LOAD_SIZE = 1_500_000
 MAX_CONCEALMENT_RATIO = 0.2
 MAX_CRASH_COST_MS = 100
 MAX_EMERGENCY_DELAY_MS = 500
@@ -104,10 +113,10 @@ class Testbed:
             run_native_client(self.cluster, USER, environment, prefix=prefix)
         )
 
-    def open_page(self, station: int) -> Page:
+    def open_page(self, station: int, **options: Any) -> Page:
         environment, prefix = self.sound.get_environment(station), self.prefixes[station]
         launch = launch_voice_browser(self.chromium, self.cluster, environment, prefix)
-        return self.stack.enter_context(launch).new_page(permissions=["microphone"])
+        return self.stack.enter_context(launch).new_page(permissions=["microphone"], **options)
 
     def start_voice(self, page: Page) -> VoicePage:
         voice = VoicePage(page)
@@ -135,7 +144,7 @@ class Testbed:
 
     def measure_burst(
         self,
-        voice: VoicePage,
+        voice: VoicePage | WorkerPage,
         direction: str,
         duration_s: float,
         disturb: Callable[[], object] = lambda: None,
@@ -211,6 +220,41 @@ def measure_link(testbed: Testbed) -> Iterator[Result]:
             yield result | {
                 "passed": is_audible(result) and is_clean and result["p95_ms"] <= MAX_DELAY_MS
             }
+
+
+def measure_page(testbed: Testbed) -> Iterator[Result]:
+    """Each repeat is a new worker, with a browser that has never seen the page."""
+    cluster, sound = testbed.cluster, testbed.sound
+    for index in range(testbed.arguments.repeat_count):
+        name = f"{WORKER} {index}"
+        cluster.apply_operations(
+            {"op": "add_user", "name": name}, {"op": "join", "user": name, "channel": CHANNEL}
+        )
+        url = cluster.run_ctl("user", "enrol", name, "--browser")["url"]
+        phone = WorkerPage(testbed.open_page(BROWSER, **PHONE))
+        with sound.play_signals({BROWSER: generate_tone(TONE_FREQUENCY, 2 * MAX_ENROLMENT_S)}):
+            started_at, initial_size = time.monotonic(), count_sent_bytes(BROWSER)
+            phone.page.goto(url)
+            phone.wait_until_ready(CHANNEL)
+            size = count_sent_bytes(BROWSER) - initial_size
+            phone.page.keyboard.down("F8")
+            wait_until(
+                lambda: (
+                    measure_tone(sound.record_loudspeaker(NATIVE, 0.2), TONE_FREQUENCY) > HEARD_RMS
+                )
+            )
+            duration_s = round(time.monotonic() - started_at, 1)
+            phone.page.keyboard.up("F8")
+        yield {
+            "heard_after_s": duration_s,
+            "first_load_bytes": size,
+            "passed": duration_s < MAX_ENROLMENT_S and size < MAX_FIRST_LOAD_SIZE,
+        }
+        time.sleep(2)
+        for direction in DIRECTIONS:
+            result = testbed.measure_burst(phone, direction, testbed.arguments.duration_s)
+            yield result | {"passed": is_audible(result) and result["p95_ms"] < MAX_DELAY_MS}
+        phone.page.close()
 
 
 def measure_crash(testbed: Testbed) -> Iterator[Result]:
@@ -340,6 +384,7 @@ def measure_hidden_tabs(
 
 MEASUREMENTS: dict[str, Callable[[Testbed], Iterator[Result]]] = {
     "link": measure_link,
+    "page": measure_page,
     "crash": measure_crash,
     "board": measure_board,
     "alert": measure_emergency,
@@ -357,7 +402,7 @@ def main() -> None:
     )
     parser.add_argument("--only", nargs="+", choices=MEASUREMENTS, default=[*MEASUREMENTS])
     parser.add_argument(
-        "--duration-s", type=float, default=55, help="of one burst of `link`; at most 55"
+        "--duration-s", type=float, default=55, help="of one burst of `link` or `page`; at most 55"
     )
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--headphones", action="store_true", help="turn echo cancellation off")
@@ -365,7 +410,9 @@ def main() -> None:
     unshare_network()
     for name in arguments.only:
         with sync_playwright() as playwright, ExitStack() as stack:
-            testbed = Testbed(stack, playwright.chromium, arguments, is_impaired=name == "link")
+            testbed = Testbed(
+                stack, playwright.chromium, arguments, is_impaired=name in ["link", "page"]
+            )
             for result in MEASUREMENTS[name](testbed):
                 print(json.dumps({"name": name, **result}), flush=True)
                 has_passed &= result["passed"]

@@ -170,11 +170,15 @@ def request_status(headset: Headset) -> Any:
 
 
 @contextmanager
-def prepare_chromium(cluster: Cluster, prefix: Sequence[str] = ()) -> Iterator[Path]:
-    """Yields a program that runs Chromium behind `prefix`, with trust in the cluster's console."""
+def prepare_chromium(
+    cluster: Cluster, prefix: Sequence[str] = (), ca_certificate: str = ""
+) -> Iterator[Path]:
+    """Yields a program that runs Chromium behind `prefix`. It trusts `ca_certificate`, or else the
+    cluster's CA."""
     chromium = os.environ.get("CHROMIUM") or shutil.which("chromium") or "chromium"
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
-        trust_authority(Path(directory), cluster.fetch_bytes("/v1/console-ca").decode())
+        ca_certificate = ca_certificate or cluster.fetch_bytes("/v1/console-ca").decode()
+        trust_authority(Path(directory), ca_certificate)
         command = shlex.join([*prefix, chromium, *CHROMIUM_FLAGS])
         (program := Path(directory, "chromium")).touch(0o700)
         program.write_text(f'#!/bin/sh\nHOME={shlex.quote(directory)} exec {command} "$@"\n')
@@ -187,8 +191,9 @@ def launch_voice_browser(
     cluster: Cluster,
     environment: dict[str, str],
     prefix: Sequence[str] = (),
+    ca_certificate: str = "",
 ) -> Iterator[Browser]:
-    with prepare_chromium(cluster, prefix) as program:
+    with prepare_chromium(cluster, prefix, ca_certificate) as program:
         with browser_type.launch(
             executable_path=program, env={**environment}, ignore_default_args=["--mute-audio"]
         ) as browser:
@@ -236,3 +241,26 @@ class VoicePage:
         return self.page.evaluate(
             "async () => (await import('/voice/client.js')).voice.client?.status"
         )
+
+
+class WorkerPage:
+    """The worker's page."""
+
+    def __init__(self, page: Page) -> None:
+        self.page = page
+        page.set_default_timeout(TIMEOUT_S * 1000)
+        self.talk_button = page.locator(".talk-button")
+        self.emergency_button = page.locator(".emergency")
+        self.link = page.locator(".link")
+        self.talkers = page.locator(".talkers")
+        self.notices = page.locator(".notices")
+        self.heading = page.get_by_role("heading", level=1)
+
+    def click_button(self, name: str) -> None:
+        self.page.get_by_role("button", name=name, exact=True).click()
+
+    def wait_until_ready(self, channel: str) -> None:
+        self.page.locator(".talk-button[data-state=ready]", has_text=channel).wait_for()
+
+    def get_status(self) -> Any:
+        return self.page.evaluate("async () => (await import('/page/session.js')).getStatus()")

@@ -1,19 +1,22 @@
-//! The headset that the console runs in a Worker. `tools/build-wasm.sh` builds it.
+//! The headset that the console and the worker's page run in a Worker. `tools/build-wasm.sh` builds it.
 //!
 //! Each `now_ms` is the Worker's `performance.now()`. A relay is named by its address, as text.
 
+mod credentials;
+mod renewal;
+
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_client_core::{ClientSettings, HostedClient};
 use quayvox_headset::StoredState;
-use quayvox_routing::{SiteId, Topology};
-use quayvox_transport::Credentials;
-use quayvox_transport::pki::{SigningRequest, TlsCredentials};
+use quayvox_protocol::renewal::CredentialsCheck;
 use quayvox_transport::quic::tunnel::TunnelCodec;
+use quayvox_transport::renewal::take_prompts;
 use wasm_bindgen::prelude::*;
+
+use crate::credentials::{DeviceKey, Grant};
 
 /// A browser's audio stack alone takes about 70 ms.
 const DEADLINE: Duration = Duration::from_millis(150);
@@ -32,6 +35,13 @@ extern "C" {
     /// The host answers with `finishStateWrite`.
     #[wasm_bindgen(method, js_name = writeState)]
     fn write_state(this: &Host, state: Vec<u8>);
+
+    #[wasm_bindgen(method, js_name = writeEvacuationMessage)]
+    fn write_evacuation_message(this: &Host, message: Vec<u8>);
+
+    /// The grant has a new certificate or topology.
+    #[wasm_bindgen(method, js_name = writeGrant)]
+    fn write_grant(this: &Host, grant_json: &str);
 
     #[wasm_bindgen(js_namespace = console, js_name = error)]
     fn log_error(message: &str);
@@ -54,44 +64,13 @@ impl From<CallError> for JsValue {
 
 type CallResult<T = ()> = Result<T, CallError>;
 
-/// A private key, which never leaves the module's memory.
-#[wasm_bindgen]
-pub struct DeviceKey(SigningRequest);
-
-#[wasm_bindgen]
-impl DeviceKey {
-    #[wasm_bindgen(constructor)]
-    pub fn generate() -> CallResult<Self> {
-        Ok(Self(SigningRequest::generate()?))
-    }
-
-    #[wasm_bindgen(js_name = getCertificateRequest)]
-    pub fn get_certificate_request(&self) -> String {
-        self.0.request.clone()
-    }
-
-    /// `grant_json` is the answer of `POST /v1/voice`.
-    fn build_credentials(&self, grant_json: &str) -> CallResult<Credentials> {
-        #[derive(serde::Deserialize)]
-        struct Grant {
-            user_name: String,
-            site: SiteId,
-            topology: Arc<Topology>,
-            ca_certificate: String,
-            certificate: String,
-        }
-        let Grant { user_name, site, topology, ca_certificate, certificate } =
-            serde_json::from_str(grant_json)?;
-        let private_key = self.0.private_key.clone();
-        let tls = TlsCredentials { ca_certificate, certificate, private_key };
-        Ok(Credentials::new(&user_name, site, topology, tls))
-    }
-}
-
 #[wasm_bindgen]
 pub struct BrowserHeadset {
     client: HostedClient,
     host: Host,
+    grant: Grant,
+    /// The check that awaits its answer.
+    check: Option<CredentialsCheck>,
     codecs: HashMap<SocketAddr, TunnelCodec>,
 }
 
@@ -111,25 +90,34 @@ impl BrowserHeadset {
         state: Option<Vec<u8>>,
     ) -> CallResult<Self> {
         std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
-        let mut settings = ClientSettings::from_credentials(key.build_credentials(grant_json)?)?;
+        let grant: Grant = serde_json::from_str(grant_json)?;
+        let mut settings = ClientSettings::from_credentials(grant.build_credentials(key))?;
         settings.engine.min_deadline = DEADLINE;
+        settings.engine.profile = grant.profile;
         match state.map(|bytes| StoredState::decode(&bytes)) {
             Some(Ok(state)) => settings.host_state = state,
             Some(Err(_)) => settings.host_state.mark_outdated(),
             None => {}
         }
         let client = HostedClient::start(settings, convert_to_micros(now_ms))?;
-        Ok(Self { client, host, codecs: HashMap::new() })
+        Ok(Self { client, host, grant, check: None, codecs: HashMap::new() })
     }
 
     /// Adopts the certificates and relays of a later grant to the same headset.
     #[wasm_bindgen(js_name = updateGrant)]
     pub fn update_grant(&mut self, now_ms: f64, key: &DeviceKey, grant_json: &str) -> CallResult {
-        let credentials = key.build_credentials(grant_json)?;
+        self.grant = serde_json::from_str(grant_json)?;
+        let credentials = self.grant.build_credentials(key);
         self.call_client(now_ms, |client| {
             client.core.stack.engine.update_topology(client.now, credentials.topology);
             Ok(client.core.stack.transport.set_credentials(&credentials.tls)?)
         })
+    }
+
+    /// Takes the last argument of `Host.writeEvacuationMessage`, at the start.
+    #[wasm_bindgen(js_name = restoreEvacuationMessage)]
+    pub fn restore_evacuation_message(&mut self, message: &[u8]) {
+        self.client.core.stack.engine.restore_evacuation_message(message);
     }
 
     #[wasm_bindgen(js_name = setLatencies)]
@@ -202,7 +190,22 @@ impl BrowserHeadset {
         if let Some(state) = self.client.core.stack.engine.poll_state_write() {
             self.host.write_state(state);
         }
+        if let Some(message) = self.client.core.stack.engine.poll_message_write() {
+            self.host.write_evacuation_message(message);
+        }
+        if take_prompts(&mut self.client.core.stack.transport) {
+            self.host.publish_event(r#"{"event":"check_requested"}"#);
+        }
+        if self.client.core.get_topology().revision > self.grant.topology.revision {
+            self.grant.topology = self.client.core.get_topology().clone();
+            self.publish_grant()?;
+        }
         Ok(result?)
+    }
+
+    fn publish_grant(&self) -> CallResult {
+        self.host.write_grant(&serde_json::to_string(&self.grant)?);
+        Ok(())
     }
 }
 

@@ -145,6 +145,11 @@ impl ClientCore {
         }
     }
 
+    /// Returns the newest sites and nodes. A host with no credentials file stores them.
+    pub fn get_topology(&self) -> &std::sync::Arc<quayvox_routing::Topology> {
+        &self.controls.directory.topology
+    }
+
     pub fn handle_address_change(&mut self, now: LocalTime) {
         self.stack.engine.handle_address_change(now);
         self.stack.transport.handle_address_change(now);

@@ -1,6 +1,7 @@
 """One cluster and one browser for each worker. Each test has its own users, channels and pages."""
 
 import itertools
+import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from urllib.error import HTTPError
@@ -12,6 +13,8 @@ from core_count import count_cores
 from faults import enter_network_namespace
 from local_cluster import TIMEOUT_S, Cluster, Headset, run_cluster, wait_until
 from playwright.sync_api import Browser, Error, expect
+from stations import BROWSER, NATIVE, OTHER_NATIVE, STATIONS
+from voice_testbed import launch_voice_browser, run_native_client, run_sound_server
 
 CREW_NUMBERS = itertools.count(1000)
 CORES_PER_WORKER = 2
@@ -152,3 +155,35 @@ def safety_channel_in_use(console: Console, crew: Crew, talker: Headset, listene
     console.submit_dialog()
     expect(card).to_contain_text("Safety-critical")
     expect(card).to_contain_text("2 of 2 online")
+
+
+@pytest.fixture(scope="module")
+def sound(cluster):
+    if b"= false" in cluster.fetch_bytes("/voice/build.js"):
+        assert not os.environ.get("QUAYVOX_VOICE_MODULE"), "the binary lacks the voice module"
+        pytest.skip("this build has no voice module; run `make test`")
+    with run_sound_server(len(STATIONS)) as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def voice_browser(cluster, browser, sound):
+    wait_until(lambda: is_cluster_healthy(cluster))
+    environment = sound.get_environment(BROWSER)
+    with launch_voice_browser(browser.browser_type, cluster, environment) as voice_browser:
+        yield voice_browser
+
+
+@pytest.fixture
+def native(cluster, crew, sound):
+    with run_native_client(cluster, crew.talker, sound.get_environment(NATIVE)) as headset:
+        yield headset
+
+
+@pytest.fixture
+def other_native(cluster, crew, sound):
+    """It is alone in `crew.other_channel`."""
+    move = {"op": "move", "user": crew.listener, "from": crew.channel, "to": crew.other_channel}
+    cluster.apply_operations(move)
+    with run_native_client(cluster, crew.listener, sound.get_environment(OTHER_NATIVE)) as headset:
+        yield headset

@@ -38,21 +38,36 @@ def format_ports(nodes):
 
 
 @contextmanager
-def block_udp(nodes, peers, invert_peers=False):
-    """Drops datagrams between `nodes` and `peers`, or with `invert_peers` everyone but `peers`."""
+def filter_packets(rules, declarations=""):
     if namespace_error:
         pytest.skip(f"cannot create a network namespace: {namespace_error}")
-    sides = [format_ports(nodes), ("!= " if invert_peers else "") + format_ports(peers)]
-    rules = [
-        f"udp sport {source} udp dport {target} drop" for source, target in [sides, sides[::-1]]
-    ]
     chain = "; ".join(["type filter hook input priority 0", *rules])
     table = f"table inet faults_{next(TABLE_NUMBERS)}"
-    subprocess.run(["nft", f"{table} {{ chain input {{ {chain}; }}; }}"], check=True)
+    subprocess.run(["nft", f"{table} {{ {declarations} chain input {{ {chain}; }}; }}"], check=True)
     try:
         yield
     finally:
         subprocess.run(["nft", f"delete {table}"], check=True)
+
+
+def block_udp(nodes, peers, invert_peers=False):
+    """Drops datagrams between `nodes` and `peers`, or with `invert_peers` everyone but `peers`."""
+    sides = [format_ports(nodes), ("!= " if invert_peers else "") + format_ports(peers)]
+    return filter_packets(
+        f"udp sport {source} udp dport {target} drop" for source, target in [sides, sides[::-1]]
+    )
+
+
+def block_web_transport(relays):
+    """Drops the datagrams of each port that uses a gateway's connection id, in a short or a long
+    header. Those of native headsets pass, as do a gateway's own to its relay."""
+    rules = [
+        f"udp dport {format_ports(relays)} @th,{bit_offset},32 0x{b'qvwt'.hex()} "
+        "add @browsers { udp sport } drop"
+        for bit_offset in [72, 112]
+    ]
+    rules.append(f"udp sport {format_ports(relays)} udp dport @browsers drop")
+    return filter_packets(rules, "set browsers { type inet_service; flags dynamic; };")
 
 
 @contextmanager

@@ -2,7 +2,6 @@
 
 import copy
 import json
-import os
 import re
 import time
 from contextlib import ExitStack, contextmanager
@@ -10,45 +9,31 @@ from subprocess import CalledProcessError
 from urllib.error import HTTPError
 
 import pytest
-from conftest import is_cluster_healthy
 from console_page import PHONE, Console, get_center
 from faults import block_udp
 from local_cluster import pause_processes, wait_until
 from playwright.sync_api import expect
+from stations import (
+    BROWSER,
+    FREQUENCIES,
+    HEARD_RMS,
+    NATIVE,
+    OTHER_NATIVE,
+    STATIONS,
+    assert_silent,
+    hold_talk_button,
+    measure_level,
+    wait_until_heard,
+    wait_until_silent,
+)
 from voice_testbed import (
     PASSWORD,
     VoicePage,
     create_account,
     generate_tone,
-    launch_voice_browser,
     measure_tone,
     request_status,
-    run_native_client,
-    run_sound_server,
 )
-
-BROWSER, NATIVE, OTHER_NATIVE = STATIONS = range(3)
-# By station. They are above every cue.
-FREQUENCIES = [2200, 2400, 3000]
-HEARD_RMS = 0.005
-SILENT_RMS = 0.0005
-
-
-@pytest.fixture(scope="module")
-def sound(cluster):
-    if b"= false" in cluster.fetch_bytes("/voice/build.js"):
-        assert not os.environ.get("QUAYVOX_VOICE_MODULE"), "the binary lacks the voice module"
-        pytest.skip("this build has no voice module; run `make test`")
-    with run_sound_server(len(STATIONS)) as server:
-        yield server
-
-
-@pytest.fixture(scope="module")
-def voice_browser(cluster, browser, sound):
-    wait_until(lambda: is_cluster_healthy(cluster))
-    environment = sound.get_environment(BROWSER)
-    with launch_voice_browser(browser.browser_type, cluster, environment) as voice_browser:
-        yield voice_browser
 
 
 @pytest.fixture
@@ -80,51 +65,11 @@ def open_voice(cluster, voice_browser, sound, account):
 
 
 @pytest.fixture
-def native(cluster, crew, sound):
-    with run_native_client(cluster, crew.talker, sound.get_environment(NATIVE)) as headset:
-        yield headset
-
-
-@pytest.fixture
-def other_native(cluster, crew, sound):
-    """It is alone in `crew.other_channel`."""
-    move = {"op": "move", "user": crew.listener, "from": crew.channel, "to": crew.other_channel}
-    cluster.apply_operations(move)
-    with run_native_client(cluster, crew.listener, sound.get_environment(OTHER_NATIVE)) as headset:
-        yield headset
-
-
-@pytest.fixture
 def voice(open_voice, crew):
     voice = open_voice()
     voice.listen_to(crew.channel)
     voice.select_channel(crew.channel)
     return voice
-
-
-def measure_level(sound, listener, talker):
-    return measure_tone(sound.record_loudspeaker(listener, 0.5), FREQUENCIES[talker])
-
-
-def wait_until_heard(sound, listener, talker):
-    wait_until(lambda: measure_level(sound, listener, talker) > HEARD_RMS)
-
-
-def wait_until_silent(sound, listener, talker):
-    """The timeout is far below that of the engine for a stuck button."""
-    wait_until(lambda: measure_level(sound, listener, talker) < SILENT_RMS, timeout_s=10)
-
-
-def assert_silent(sound, listener, talker):
-    assert measure_level(sound, listener, talker) < SILENT_RMS
-
-
-@contextmanager
-def hold_talk_button(voice):
-    voice.talk_button.hover()
-    voice.page.mouse.down()
-    yield
-    voice.page.mouse.up()
 
 
 def test_hears_several_channels_and_talks_on_one(voice, sound, crew, native, other_native):

@@ -15,14 +15,14 @@ use crate::CertificateSchedule;
 use crate::settings::{create_endpoint_config, create_server_config};
 use crate::tunnel::Tunnel;
 
-const MAX_TUNNEL_COUNT: usize = 2048;
+pub(crate) const MAX_TUNNEL_COUNT: usize = 2048;
 const MAX_UNAUTHENTICATED_COUNT: usize = 256;
 const MAX_UNAUTHENTICATED_COUNT_PER_IP: usize = 32;
 /// With these rates, handshakes take about a tenth of a core, and delay speech by at most 5 ms.
 const MAX_HANDSHAKE_DATAGRAMS_PER_SECOND: u64 = 5000;
 const MAX_HANDSHAKE_DATAGRAM_BURST_COUNT: u64 = 250;
-const MAX_HANDSHAKES_PER_SECOND: u64 = 200;
-const MAX_HANDSHAKE_BURST_COUNT: u64 = 16;
+pub(crate) const MAX_HANDSHAKES_PER_SECOND: u64 = 200;
+pub(crate) const MAX_HANDSHAKE_BURST_COUNT: u64 = 16;
 const LONG_HEADER_BIT: u8 = 0x80;
 
 /// An id is used again after `Output::Closed`.
@@ -65,7 +65,13 @@ pub struct Statistics {
 }
 
 impl Statistics {
-    fn count_drop(&mut self, reason: DropReason) {
+    pub(crate) fn add_counts(mut self, other: Self) -> Self {
+        self.tunnel_count += other.tunnel_count;
+        self.drop_counts.iter_mut().zip(other.drop_counts).for_each(|(sum, count)| *sum += count);
+        self
+    }
+
+    pub(crate) fn count_drop(&mut self, reason: DropReason) {
         self.drop_counts[reason as usize] += 1;
     }
 
@@ -135,7 +141,10 @@ impl Gateway {
             || self.endpoint.handle(now, source, None, None, datagram.into(), &mut response);
         match confine_panic(parse_datagram).flatten() {
             Some(DatagramEvent::ConnectionEvent(id, event)) => {
-                if self.tunnels.get_mut(&id).is_some_and(|tunnel| tunnel.admit_datagram(local_time))
+                if self
+                    .tunnels
+                    .get_mut(&id)
+                    .is_some_and(|tunnel| tunnel.allowance.admit_datagram(local_time))
                 {
                     self.update_tunnel(now, id, |tunnel| tunnel.quic.handle_event(event));
                 } else {
@@ -229,7 +238,8 @@ impl Gateway {
             // A packet can hold hundreds of datagrams, and was admitted as one.
             for index in 0.. {
                 let Some(datagram) = tunnel.poll_datagram() else { break };
-                if index == 0 || tunnel.admit_datagram(self.time_base.to_local_time(now)) {
+                if index == 0 || tunnel.allowance.admit_datagram(self.time_base.to_local_time(now))
+                {
                     self.outputs.push_back(Output::ToRelay(id, datagram));
                 } else {
                     self.statistics.count_drop(DropReason::TunnelRate);
@@ -246,7 +256,7 @@ impl Gateway {
             self.endpoint.handle_event(id, EndpointEvent::drained());
         }
         let has_ended = result.is_none() || tunnel.quic.is_drained();
-        if has_ended || tunnel.is_authenticated {
+        if has_ended || tunnel.allowance.is_authenticated {
             self.unauthenticated.remove(&id);
         }
         if has_ended {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::net::UdpSocket;
@@ -17,15 +17,38 @@ const BROWSER_TOKEN: Token = Token(usize::MAX);
 /// A flooded socket yields to the others after this many datagrams.
 const RECEIVE_BATCH_SIZE: usize = 64;
 const CERTIFICATE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-const RECEIVE_BUFFER_SIZE: usize = 1500;
+pub(crate) const RECEIVE_BUFFER_SIZE: usize = 1500;
 
 #[derive(Clone, Default)]
-pub struct SharedStatistics(Arc<Mutex<Statistics>>);
+pub struct SharedStatistics {
+    udp: Arc<Mutex<Statistics>>,
+    tcp: Arc<Mutex<Statistics>>,
+}
 
 impl SharedStatistics {
     pub fn get_statistics(&self) -> Statistics {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        let udp = *self.udp.lock().unwrap_or_else(PoisonError::into_inner);
+        udp.add_counts(*self.lock_tcp_statistics())
     }
+
+    pub(crate) fn lock_tcp_statistics(&self) -> MutexGuard<'_, Statistics> {
+        self.tcp.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Returns a non-blocking socket that is connected to the relay that has bound `relay_address`.
+pub(crate) fn connect_to_relay(mut relay_address: SocketAddr) -> io::Result<std::net::UdpSocket> {
+    match relay_address.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => relay_address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => relay_address.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    let mut local_address = relay_address;
+    local_address.set_port(0);
+    let socket = std::net::UdpSocket::bind(local_address)?;
+    socket.connect(relay_address)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket)
 }
 
 /// Serves browsers on the non-blocking `socket`, which shares the relay's address. It calls
@@ -36,12 +59,7 @@ pub fn spawn_gateway(
     publish_hashes: impl Fn(Vec<CertificateHash>) + Send + 'static,
 ) -> anyhow::Result<SharedStatistics> {
     let certificates = CertificateSchedule::new(private_key)?;
-    let mut relay_address = socket.local_addr()?;
-    match relay_address.ip() {
-        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => relay_address.set_ip(Ipv4Addr::LOCALHOST.into()),
-        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => relay_address.set_ip(Ipv6Addr::LOCALHOST.into()),
-        _ => {}
-    }
+    let relay_address = socket.local_addr()?;
     let (poll, mut socket) = (Poll::new()?, UdpSocket::from_std(socket));
     poll.registry().register(&mut socket, BROWSER_TOKEN, Interest::READABLE)?;
     let mut server = GatewayServer {
@@ -59,7 +77,7 @@ pub fn spawn_gateway(
     };
     server.renew_certificate()?;
     let statistics = SharedStatistics::default();
-    let shared = statistics.0.clone();
+    let shared = statistics.udp.clone();
     std::thread::Builder::new().name("gateway".into()).spawn(move || {
         loop {
             if let Err(error) = server.run_iteration() {
@@ -165,10 +183,7 @@ impl GatewayServer {
 
     fn open_relay_socket(&mut self, id: TunnelId) -> io::Result<&UdpSocket> {
         if !self.relay_sockets.contains_key(&id) {
-            let mut local_address = self.relay_address;
-            local_address.set_port(0);
-            let mut socket = UdpSocket::bind(local_address)?;
-            socket.connect(self.relay_address)?;
+            let mut socket = UdpSocket::from_std(connect_to_relay(self.relay_address)?);
             self.poll.registry().register(&mut socket, Token(id.0), Interest::READABLE)?;
             self.relay_sockets.insert(id, socket);
         }

@@ -1,25 +1,16 @@
 //! One browser's connection: the HTTP/3 handshake, and then datagrams.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
-use quayvox_protocol::time::LocalTime;
-use quayvox_relay::rate_limit::RateLimiter;
-use quayvox_transport::quic::is_quic_datagram;
 use quayvox_transport::quic::tunnel::{TUNNEL_PATH, TunnelCodec};
 use quinn_proto::{Connection, Dir, Event, ReadError, StreamId};
 use web_transport_proto::http::StatusCode;
 use web_transport_proto::{ConnectError, ConnectRequest, ConnectResponse, Settings};
 
-/// The relay sends voice datagrams only to a headset that it has authenticated. A tunnel closes this
-/// long after it opened without one, and `IDLE_TIMEOUT` after the last one.
-const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(8);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_UNAUTHENTICATED_DATAGRAMS_PER_SECOND: u64 = 50;
-/// Above the relay's own limit for a headset.
-const MAX_DATAGRAMS_PER_SECOND: u64 = 2500;
-const MAX_DATAGRAM_BURST_COUNT: u64 = 200;
+use crate::allowance::Allowance;
+
 const MAX_REQUEST_SIZE: usize = 8 << 10;
 /// Starts each HTTP/3 datagram: a quarter of the id of the only request stream.
 const QUARTER_STREAM_ID: u8 = 0;
@@ -27,13 +18,9 @@ const H3_NO_ERROR: u32 = 0x100;
 
 pub(crate) struct Tunnel {
     pub quic: Connection,
-    limiter: RateLimiter<MAX_DATAGRAMS_PER_SECOND, MAX_DATAGRAM_BURST_COUNT>,
-    unauthenticated_limiter:
-        RateLimiter<MAX_UNAUTHENTICATED_DATAGRAMS_PER_SECOND, MAX_DATAGRAM_BURST_COUNT>,
-    pub is_authenticated: bool,
+    pub allowance: Allowance,
     /// This tunnel's entry in the gateway's timers.
     pub scheduled_deadline: Option<Instant>,
-    expires_at: Instant,
     request_stream: Option<StreamId>,
     /// The received part of the CONNECT request; `None` once that is accepted.
     request: Option<Vec<u8>>,
@@ -44,20 +31,12 @@ impl Tunnel {
     pub fn new(quic: Connection, now: Instant) -> Self {
         Self {
             quic,
-            limiter: RateLimiter::default(),
-            unauthenticated_limiter: RateLimiter::default(),
-            is_authenticated: false,
+            allowance: Allowance::new(now),
             scheduled_deadline: None,
-            expires_at: now + AUTHENTICATION_TIMEOUT,
             request_stream: None,
             request: Some(Vec::new()),
             codec: TunnelCodec::default(),
         }
-    }
-
-    pub fn admit_datagram(&mut self, now: LocalTime) -> bool {
-        (self.is_authenticated || self.unauthenticated_limiter.try_acquire(now))
-            && self.limiter.try_acquire(now)
     }
 
     /// Advances the HTTP/3 handshake. Any error, or the session's end, closes the connection.
@@ -71,7 +50,7 @@ impl Tunnel {
     }
 
     fn advance_session(&mut self, now: Instant) -> Result<()> {
-        ensure!(now < self.expires_at, "the tunnel carries no authenticated headset");
+        ensure!(now < self.allowance.expires_at, "the tunnel carries no authenticated headset");
         let mut output = Vec::new();
         while let Some(event) = self.quic.poll() {
             if matches!(event, Event::Connected) {
@@ -128,10 +107,7 @@ impl Tunnel {
     }
 
     pub fn send_datagram(&mut self, now: Instant, datagram: &[u8]) {
-        if !is_quic_datagram(datagram) {
-            self.expires_at = now + IDLE_TIMEOUT;
-            self.is_authenticated = true;
-        }
+        self.allowance.record_relay_datagram(now, datagram);
         for mut fragment in self.codec.encode_datagram(datagram) {
             fragment.insert(0, QUARTER_STREAM_ID);
             // It fails only if the peer takes no such datagram, which equals loss.
@@ -140,7 +116,7 @@ impl Tunnel {
     }
 
     pub fn poll_timeout(&mut self) -> Option<Instant> {
-        let expiry = (!self.quic.is_closed()).then_some(self.expires_at);
+        let expiry = (!self.quic.is_closed()).then_some(self.allowance.expires_at);
         self.quic.poll_timeout().into_iter().chain(expiry).min()
     }
 }

@@ -97,6 +97,12 @@ pub struct RelaySection {
     pub xdp_receive: bool,
     /// A file to which the relay appends one JSON line for each revision that it applies.
     pub revision_log: Option<PathBuf>,
+    /// Whether to serve the worker's page on the TCP port of the relay's address; the default is true.
+    pub serves_page: Option<bool>,
+    /// The operator's own HTTPS certificate chain for the page, in PEM.
+    pub page_certificate: Option<PathBuf>,
+    /// The private key of `page_certificate`, in PEM.
+    pub page_key: Option<PathBuf>,
 }
 
 /// How a relay sends voice. See journal/relay-fast-path.md.
@@ -212,6 +218,8 @@ impl NodeConfig {
             &mut config.control.api_certificate,
             &mut config.control.api_key,
             &mut config.relay.revision_log,
+            &mut config.relay.page_certificate,
+            &mut config.relay.page_key,
         ];
         let openid = config.control.openid.iter_mut().flat_map(OpenIdSection::iter_paths);
         for path in required.into_iter().chain(optional.into_iter().flatten()).chain(openid) {

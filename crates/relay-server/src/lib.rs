@@ -86,6 +86,9 @@ pub fn run_relay(config: &NodeConfig, privileges: Privileges) -> anyhow::Result<
         let mailbox = mailbox.clone();
         move |hashes| mailbox.send(CoordinatorInput::GatewayCertificateHashes(hashes))
     })?;
+    if config.relay.serves_page.unwrap_or(true) {
+        quayvox_gateway::spawn_page_server(config, listen, &credentials, gateway.clone())?;
+    }
     if placement.has_workers_on_all_cpus() {
         lower_thread_priority();
     }

@@ -2,8 +2,10 @@
 //! through the standard library.
 
 pub mod credentials;
+pub mod external_key;
 pub mod files;
 pub mod headset_stack;
+pub mod https_certificate;
 mod keyring;
 mod name_constraints;
 pub mod pki;

@@ -33,7 +33,9 @@ pub use control_api::ControlApi;
 use discovery::Discovery;
 use file::CredentialsFile;
 use prompter::Prompter;
-pub use proof::{build_check, sign_update, verify_check};
+pub use proof::{
+    build_check, build_external_check, build_updated_credentials, sign_update, verify_check,
+};
 use resolver::{Lookup, request_redirects, spawn_resolver};
 pub use resolver::{NodeResolver, collect_api_addresses, resolve_host};
 use worker::{Input, Worker};
@@ -370,6 +372,11 @@ impl Renewal {
         }
         Ok(())
     }
+}
+
+/// For a headset that has no `Renewal`. Returns whether a relay has asked it to check its credentials.
+pub fn take_prompts(transport: &mut QuicTransport) -> bool {
+    std::iter::from_fn(|| transport.poll_service_message()).count() > 0
 }
 
 fn create_prompter(identity: Identity, topology: &Topology) -> Prompter {

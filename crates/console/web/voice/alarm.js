@@ -3,6 +3,7 @@
 import { createButton, createElement, formatError, setText } from "../dom.js";
 import { publishUpdate } from "../store.js";
 import { startInterval } from "../timers.js";
+import { TONE_INTERVAL_MS, playTone } from "./alarm_tone.js";
 import {
   findProblem,
   getAudibleStatus,
@@ -13,11 +14,6 @@ import {
   subscribeToVoice,
   voice,
 } from "./client.js";
-
-const TONE_INTERVAL_MS = 3000;
-const NOTE_FREQUENCIES = [660, 520, 400];
-const NOTE_DURATION_S = 0.18;
-const TONE_GAIN = 0.4;
 
 /** @type {Set<string>} */
 const silencedCauses = new Set();
@@ -104,17 +100,4 @@ export function startSessionEndAlarm() {
   const audio = new AudioContext();
   const stopAlarm = startInterval(() => playTone(audio), TONE_INTERVAL_MS);
   for (const name of ["keydown", "pointerdown"]) addEventListener(name, stopAlarm, { once: true });
-}
-
-/** @param {AudioContext} audio */
-function playTone(audio) {
-  if (navigator.userActivation.hasBeenActive) audio.resume();
-  else if (audio.state !== "running") return;
-  const oscillator = new OscillatorNode(audio, { type: "triangle" });
-  NOTE_FREQUENCIES.forEach((frequency, index) =>
-    oscillator.frequency.setValueAtTime(frequency, audio.currentTime + index * NOTE_DURATION_S),
-  );
-  oscillator.connect(new GainNode(audio, { gain: TONE_GAIN })).connect(audio.destination);
-  oscillator.start();
-  oscillator.stop(audio.currentTime + NOTE_FREQUENCIES.length * NOTE_DURATION_S);
 }

@@ -17,7 +17,7 @@ import { updateScreenLock } from "../suspension.js";
 import { startInterval, startTimeout } from "../timers.js";
 import { store } from "../store.js";
 import { HAS_VOICE_MODULE } from "./build.js";
-import { AudioDevices } from "./devices.js";
+import { HeadsetWorker, MAX_TICK_INTERVAL_MS, WORKER_CHECK_INTERVAL_MS } from "./headset.js";
 import { getSettings } from "./settings.js";
 
 const STATE_KEY = "quayvox-voice-state-1";
@@ -32,32 +32,12 @@ const RETRY_INTERVAL_MS = 1000;
 const LOAD_TIMEOUT_MS = 1500;
 /** For this long after a start, a missing link or device is no alarm. */
 const START_TIMEOUT_MS = 5000;
-/** The Worker has failed if it misses this many checks. Counting checks excuses a page that was suspended. */
-const MAX_MISSED_CHECK_COUNT = 3;
-/** A longer interval between the ticks of the Worker is a suspension. */
-const MAX_TICK_INTERVAL_MS = 5000;
 const CLOCK_REQUEST_TIMEOUT_MS = 2000;
 const DATE_HEADER_RESOLUTION_MS = 1000;
 const DEPARTURE_DELAY_MS = 200;
-const WORKER_CHECK_INTERVAL_MS = 500;
 
-/** @typedef {{name: string, can_speak: boolean, is_selected: boolean, volume_percent: number, priority: boolean, safety_critical: boolean, recorded: boolean, patched_with: string[], emergency_of: string | null, talkers: {name: string}[]}} ChannelStatus */
-/**
- * The `status` event of every client; see `docs/headset.md`.
- * @typedef {object} HeadsetStatus
- * @property {string} user
- * @property {boolean} is_link_up
- * @property {boolean} is_replaced
- * @property {boolean} muted
- * @property {boolean} is_talking
- * @property {boolean} is_microphone_lost
- * @property {boolean} is_earpiece_lost
- * @property {ChannelStatus[]} channels
- * @property {{user: string, state: "calling" | "ringing" | "active", has_talk_button: boolean} | null} call
- * @property {string[]} alarms
- * @property {string[]} lost_members
- * @property {string[]} emergencies
- */
+/** @typedef {import("./headset.js").ChannelStatus} ChannelStatus */
+/** @typedef {import("./headset.js").HeadsetStatus} HeadsetStatus */
 /** @typedef {{title: string, cause: string}} Problem */
 
 const updates = new EventTarget();
@@ -82,30 +62,25 @@ async function measureClockOffset() {
 }
 
 /** One run of the Worker. */
-class WorkerClient {
-  /** @type {HeadsetStatus | undefined} */
-  status;
+class WorkerClient extends HeadsetWorker {
   /** Why the Worker has no certificate yet. */
   grantProblem = "";
-  missedCheckCount = 0;
-  #worker = new Worker("/voice/worker.js", { type: "module" });
-  devices = new AudioDevices(this.#worker, getSettings().cancelsEcho);
   #certificateRequest = "";
   /** The user and headset of the certificate. */
   #identity = "";
   #nextGrantAt = Infinity;
-  #isStopped = false;
   /** Measured again at each grant, because the clocks drift. */
   #clockOffset = measureClockOffset();
 
   constructor() {
-    this.#worker.onmessage = ({ data }) => this.#isStopped || this.#handleEvent(data);
-    this.#worker.onerror = (event) => {
-      event.preventDefault();
-      if (this.#needsOtherOrigin()) return moveSession(server.origin);
-      restartVoice(event.message ?? "the voice module did not load");
-    };
+    super("/voice/worker.js", getSettings().cancelsEcho);
     this.#watchLoading();
+  }
+
+  /** @param {string} cause */
+  handleFailure(cause) {
+    if (this.#needsOtherOrigin()) moveSession(server.origin);
+    else restartVoice(cause);
   }
 
   /** A Worker loads only from the control node that served the page, which may have failed. */
@@ -116,53 +91,35 @@ class WorkerClient {
   /** A node that hangs causes no error. */
   #watchLoading() {
     startTimeout(() => {
-      if (this.#isStopped || this.#certificateRequest) return;
+      if (this.isStopped || this.#certificateRequest) return;
       if (this.#needsOtherOrigin() && store.isLive) moveSession(server.origin);
       else this.#watchLoading();
     }, LOAD_TIMEOUT_MS);
   }
 
-  /** @param {string} command */
-  sendCommand(command) {
-    this.#worker.postMessage({ type: "command", command });
-  }
-
-  /** The Worker first announces its departure, so that no crew gets an alarm. */
-  stopWorker() {
-    this.#isStopped = true;
-    this.#worker.onerror = (event) => event.preventDefault();
-    this.sendCommand("quit");
-    this.devices.closeDevices();
-    setTimeout(() => this.#worker.terminate(), RETRY_INTERVAL_MS);
-  }
-
   /** @param {any} message */
-  #handleEvent(message) {
+  handleEvent(message) {
     switch (message.event) {
       case "loaded":
         this.#certificateRequest = message.certificate_request;
         return this.#renewGrant();
       case "tick":
-        this.missedCheckCount = 0;
         this.#checkSuspension(message);
-        this.devices.repairDevices();
-        this.#worker.postMessage({ type: "heartbeat", ...this.devices.measureLatencies() });
         return performance.now() >= this.#nextGrantAt && this.#renewGrant();
       case "status":
-        this.status = message;
         if (message.is_link_up) voice.failure = "";
         return publishVoiceUpdate();
       case "relays_needed":
         return getJson("/v1/voice/relays")
           .catch(() => [])
-          .then((relays) => this.#worker.postMessage({ type: "relays", relays }));
+          .then((relays) => this.postMessage({ type: "relays", relays }));
       case "relay_unavailable":
         // The headset may have been revoked, or its CA retired.
         if (this.#nextGrantAt < Infinity)
           this.#nextGrantAt = Math.min(this.#nextGrantAt, performance.now() + RETRY_INTERVAL_MS);
         return;
       case "state_changed":
-        return this.#worker.postMessage({ type: "state_stored", isStored: this.#storeState(message.state) });
+        return this.postMessage({ type: "state_stored", isStored: this.#storeState(message.state) });
       case "request_unconfirmed":
         return showToast(`The call was not confirmed; try again: ${message.reason}`);
       case "request_refused":
@@ -183,7 +140,7 @@ class WorkerClient {
       const maxGapMs = monotonicIntervalMs + after.maxOffsetMs - before.minOffsetMs;
       if (before.origin === after.origin && maxGapMs <= MAX_TICK_INTERVAL_MS) return;
     }
-    if (!this.#isStopped) voice.suspension = message;
+    if (!this.isStopped) voice.suspension = message;
   }
 
   async #renewGrant() {
@@ -191,13 +148,13 @@ class WorkerClient {
     try {
       const grant = await postJson("/v1/voice", { certificate_request: this.#certificateRequest });
       const [previousIdentity, identity] = [this.#identity, `${grant.user}-${grant.headset}`];
-      if (this.#isStopped) return;
+      if (this.isStopped) return;
       if (previousIdentity && previousIdentity !== identity)
         return restartVoice("this page's headset was revoked");
       this.#identity = identity;
       this.#clockOffset = measureClockOffset();
       const state = sessionStorage.getItem(`${STATE_KEY}:${identity}`);
-      this.#worker.postMessage({
+      this.postMessage({
         type: "grant",
         grant,
         state: state ? Uint8Array.from(JSON.parse(state)) : undefined,
@@ -205,7 +162,7 @@ class WorkerClient {
       [this.grantProblem, this.#nextGrantAt] = ["", performance.now() + GRANT_INTERVAL_MS];
       if (!previousIdentity) await this.devices.connectWorker();
     } catch (error) {
-      if (!(error instanceof ApiError) && !this.#isStopped) return restartVoice(formatError(error));
+      if (!(error instanceof ApiError) && !this.isStopped) return restartVoice(formatError(error));
       [this.grantProblem, this.#nextGrantAt] = [formatError(error), performance.now() + RETRY_INTERVAL_MS];
     }
   }
@@ -295,9 +252,9 @@ export function findProblem() {
   /** @type {(cause: string) => Problem} */
   const describeOutage = (cause) => ({ title: "Cannot hear or talk", cause });
   if (!client || failure) return describeOutage(`voice is restarting after an error: ${failure}`);
-  const { status, devices, grantProblem, missedCheckCount } = client;
+  const { status, devices, grantProblem } = client;
   if (!status) return describeOutage(grantProblem || "the voice module has not started");
-  if (missedCheckCount >= MAX_MISSED_CHECK_COUNT) return describeOutage("the voice module does not respond");
+  if (!client.isResponding()) return describeOutage("the voice module does not respond");
   if (status.is_replaced) return describeOutage("another tab has taken over this session's voice");
   if (!status.is_link_up)
     return describeOutage("no relay answers. This browser must reach the relays' UDP port");
@@ -324,17 +281,10 @@ document.addEventListener("visibilitychange", () => updateScreenLock(voice.isOn)
 startInterval(() => {
   updateScreenLock(voice.isOn);
   if (!voice.isOn) return;
-  if (voice.client?.status && ++voice.client.missedCheckCount > 4 * MAX_MISSED_CHECK_COUNT)
-    restartVoice("the voice module does not respond");
+  voice.client?.checkWorker();
   publishVoiceUpdate();
 }, WORKER_CHECK_INTERVAL_MS);
 
-/** Returns the status only while the engine's own cues are audible. */
-export function getAudibleStatus() {
-  const { client } = voice;
-  const isRunning =
-    client && client.missedCheckCount < MAX_MISSED_CHECK_COUNT && !client.devices.isOutputBlocked();
-  return isRunning && !client.status?.is_earpiece_lost ? client.status : undefined;
-}
+export const getAudibleStatus = () => voice.client?.getAudibleStatus();
 
 export const isPlayingEmergency = () => !!getAudibleStatus()?.emergencies.length;

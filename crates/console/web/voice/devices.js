@@ -19,7 +19,7 @@ export class AudioDevices {
   /** @type {{track: MediaStreamTrack, source?: AudioNode} | undefined} */
   #microphone;
   #nextMicrophoneAttemptAt = Infinity;
-  #isPermissionDenied = false;
+  isPermissionDenied = false;
   /** @type {number[]} In seconds, newest first. */
   #outputLatencies = [];
   #worker;
@@ -89,7 +89,7 @@ export class AudioDevices {
     try {
       // Asking again after a refusal would repeat the browser's prompt.
       if (
-        this.#isPermissionDenied &&
+        this.isPermissionDenied &&
         (await navigator.permissions.query({ name: "microphone" })).state !== "granted"
       )
         throw new DOMException("", "NotAllowedError");
@@ -105,13 +105,13 @@ export class AudioDevices {
       this.#microphone = { track: stream.getAudioTracks()[0] };
       if (this.#context.state === "closed") return this.#closeMicrophone();
       this.#microphone.source = this.#connectMicrophone(stream);
-      [this.microphoneProblem, this.#isPermissionDenied] = ["", false];
+      [this.microphoneProblem, this.isPermissionDenied] = ["", false];
       // A page that captures may play without a click.
       this.#context.resume().catch(() => {});
     } catch (error) {
       this.#closeMicrophone();
-      this.#isPermissionDenied = error instanceof DOMException && error.name === "NotAllowedError";
-      this.microphoneProblem = this.#isPermissionDenied
+      this.isPermissionDenied = error instanceof DOMException && error.name === "NotAllowedError";
+      this.microphoneProblem = this.isPermissionDenied
         ? "the microphone is blocked. Allow it in the browser's settings for this site"
         : "no microphone works. Connect one";
       this.#nextMicrophoneAttemptAt = performance.now() + MICROPHONE_RETRY_INTERVAL_MS;

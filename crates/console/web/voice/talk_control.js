@@ -1,7 +1,8 @@
-// Push-to-talk by pointer, key or foot pedal. Whenever the page might miss a release, it releases.
+// Push-to-talk by pointer, key or foot pedal.
 
 import { showToast } from "../dom.js";
 import { publishVoiceUpdate, sendCommand, subscribeToVoice, voice } from "./client.js";
+import { HeldControls } from "./held_controls.js";
 import { isSelectionPending } from "./selection.js";
 import { getSettings, updateSettings } from "./settings.js";
 
@@ -10,31 +11,20 @@ const PEDAL_POLL_INTERVAL_MS = 20;
 const FIRST_REPEAT_TIMEOUT_MS = 2200;
 const REPEAT_TIMEOUT_MS = 700;
 
-/** @type {Set<string>} The controls that are down. */
-const heldControls = new Set();
+const held = new HeldControls(sendCommand, () => {
+  if (!isSelectionPending()) return !!voice.client;
+  showToast("Not sent: your talk channel is still changing.");
+  return false;
+});
 /** @type {string[]} */
 let pressedPedals = [];
 let repeatTimer = 0;
 
 export const talkControl = { isBinding: false };
 
-/**
- * @param {string} control
- * @param {boolean} isDown
- */
-function setControlState(control, isDown) {
-  if (isDown && isSelectionPending()) return showToast("Not sent: your talk channel is still changing.");
-  const wasPressed = heldControls.size > 0;
-  if (isDown && voice.client) heldControls.add(control);
-  else heldControls.delete(control);
-  if (wasPressed !== heldControls.size > 0) sendCommand(wasPressed ? "release" : "press");
-}
-
-const releaseAllControls = () => heldControls.forEach((control) => setControlState(control, false));
-
 /** Makes the next key or pedal the talk control, until `cancelBinding`. */
 export function startBinding() {
-  releaseAllControls();
+  held.releaseAll();
   talkControl.isBinding = true;
   publishVoiceUpdate();
 }
@@ -69,7 +59,7 @@ function handleKeyDown(event) {
   event.stopPropagation();
   if (talkControl.isBinding) return repeat || finishBinding(code);
   // A repeat never presses, so a key that was down during a blur must be pressed again.
-  if (!repeat) setControlState(code, true);
+  if (!repeat) held.setState(code, true);
   if (repeat && code === talkCode && !isTalkKeyRepeating) updateSettings({ isTalkKeyRepeating: true });
   if (repeat || (code === talkCode && isTalkKeyRepeating))
     repeatTimer = setTimeout(
@@ -83,17 +73,10 @@ function handleKeyDown(event) {
  * @param {boolean} hasRepeated
  */
 function releaseSilentKey(code, hasRepeated) {
-  if (!heldControls.has(code)) return;
-  setControlState(code, false);
+  if (!held.controls.has(code)) return;
+  held.setState(code, false);
   showToast("Talking stopped, because the key no longer reports that it is down. Press it again.");
   if (!hasRepeated) updateSettings({ isTalkKeyRepeating: false });
-}
-
-/** @param {KeyboardEvent} event */
-function handleKeyUp({ code, key }) {
-  setControlState(code, false);
-  // macOS reports no other key's release while Command is down.
-  if (key === "Meta") releaseAllControls();
 }
 
 /** Most pedals are keyboards, and the others are game controllers. */
@@ -106,36 +89,19 @@ function pollPedals() {
       (gamepad) =>
         gamepad?.buttons.flatMap(({ pressed }, index) => (pressed ? `Pedal ${index + 1}` : [])) ?? [],
     );
-  for (const pedal of previous) if (!pressedPedals.includes(pedal)) setControlState(pedal, false);
+  for (const pedal of previous) if (!pressedPedals.includes(pedal)) held.setState(pedal, false);
   for (const pedal of pressedPedals.filter((name) => !previous.includes(name))) {
     if (talkControl.isBinding) finishBinding(pedal);
-    else if (pedal === getSettings().talkControl && document.hasFocus()) setControlState(pedal, true);
+    else if (pedal === getSettings().talkControl && document.hasFocus()) held.setState(pedal, true);
   }
 }
 
-/** @param {HTMLElement} button */
-export function attachTalkButton(button) {
-  button.classList.add("talk-button");
-  button.oncontextmenu = (event) => event.preventDefault();
-  button.onpointerdown = ({ button: buttonIndex, pointerId }) => {
-    if (buttonIndex !== 0) return;
-    button.setPointerCapture(pointerId);
-    setControlState(`Pointer ${pointerId}`, true);
-  };
-}
+/** @type {(button: HTMLElement) => void} */
+export const attachTalkButton = (button) => held.attachButton(button);
 
 export function listenForTalkControls() {
-  const options = { capture: true };
-  /** @type {(event: PointerEvent) => void} */
-  const releasePointer = ({ pointerId }) => setControlState(`Pointer ${pointerId}`, false);
-  addEventListener("keydown", handleKeyDown, options);
-  addEventListener("keyup", handleKeyUp, options);
-  addEventListener("pointerup", releasePointer, options);
-  addEventListener("pointercancel", releasePointer, options);
-  addEventListener("lostpointercapture", releasePointer, options);
-  addEventListener("pointermove", (event) => event.buttons & 1 || releasePointer(event), options);
-  addEventListener("contextmenu", (event) => event.defaultPrevented || releaseAllControls());
-  for (const type of ["blur", "pagehide", "visibilitychange"]) addEventListener(type, releaseAllControls);
-  subscribeToVoice(() => voice.client || heldControls.clear());
+  addEventListener("keydown", handleKeyDown, { capture: true });
+  held.listenForReleases();
+  subscribeToVoice(() => voice.client || held.controls.clear());
   setInterval(pollPedals, PEDAL_POLL_INTERVAL_MS);
 }

@@ -1,13 +1,13 @@
 // In the Worker: one WebTransport session to each relay that the engine sends to.
 //
 // Chromium delays every handshake of a page exponentially in its failed ones of the last 5 minutes. So
-// a relay is dialled freely only while a control node confirms that it runs.
+// a relay is dialled freely only while an answer over HTTPS confirms that it runs.
 
 /** `TUNNEL_PATH` of the transport crate. */
-const TUNNEL_PATH = "/tunnel/1";
-const MAX_QUEUED_FRAGMENT_COUNT = 4;
+export const TUNNEL_PATH = "/tunnel/1";
+export const MAX_QUEUED_FRAGMENT_COUNT = 4;
 /** A session that has answered nothing for this long gets a replacement, since it cannot change networks. */
-const SILENCE_TIMEOUT_MS = 1500;
+export const SILENCE_TIMEOUT_MS = 1500;
 /** A datagram that the browser's congestion control holds for this long is of no use. */
 const MAX_DATAGRAM_AGE_MS = 200;
 const DATAGRAM_BUFFER_COUNT = 256;
@@ -48,7 +48,7 @@ class Backoff {
 class Tunnel {
   /** @type {WebTransportHash[]} */
   hashes = [];
-  /** When a control node last listed the relay as reachable. */
+  /** When the relay was last known to run. */
   confirmedAt = -Infinity;
   backoff = new Backoff();
   isDialling = false;
@@ -87,10 +87,17 @@ class Tunnel {
     return this.#unansweredSince < Infinity;
   }
 
+  isWorking() {
+    return !!this.#session && performance.now() - this.#unansweredSince <= SILENCE_TIMEOUT_MS;
+  }
+
   needsSession() {
-    return (
-      !this.isDialling && (!this.#session || performance.now() - this.#unansweredSince > SILENCE_TIMEOUT_MS)
-    );
+    return !this.isDialling && !this.isWorking();
+  }
+
+  closeSession() {
+    this.#session?.transport.close();
+    this.#session = undefined;
   }
 
   /** The previous session carries datagrams until the new one is open. */
@@ -148,7 +155,7 @@ export class Tunnels {
 
   /**
    * @param {(address: string, fragment: Uint8Array) => void} handleFragment
-   * @param {() => void} requestRelays Asks for a call of `updateRelays`.
+   * @param {(address: string) => void} requestRelays Asks for a call of `updateRelay` or `updateRelays`.
    */
   constructor(handleFragment, requestRelays) {
     this.#handleFragment = (/** @type {string} */ address, /** @type {Uint8Array} */ fragment) => {
@@ -160,18 +167,27 @@ export class Tunnels {
 
   /** @param {Relay[]} relays Empty if no control node answered. */
   updateRelays(relays) {
-    for (const { address } of relays)
-      if (!this.#tunnels.has(address)) this.#tunnels.set(address, new Tunnel(address, this.#handleFragment));
-    for (const [address, tunnel] of this.#tunnels) {
-      const relay = relays.find((candidate) => candidate.address === address);
-      if (relay?.is_reachable && tunnel.confirmedAt === -Infinity) tunnel.backoff = new Backoff();
-      tunnel.confirmedAt = relay?.is_reachable ? performance.now() : -Infinity;
-      if (relay?.certificate_hashes.length)
-        tunnel.hashes = relay.certificate_hashes.map((base64) => ({
-          algorithm: "sha-256",
-          value: Uint8Array.from(atob(base64), (character) => character.charCodeAt(0)),
-        }));
-    }
+    for (const [address, tunnel] of this.#tunnels)
+      if (!relays.some((relay) => relay.address === address)) tunnel.confirmedAt = -Infinity;
+    relays.forEach((relay) => this.updateRelay(relay));
+  }
+
+  /** @param {Relay} relay */
+  updateRelay({ address, is_reachable, certificate_hashes }) {
+    const tunnel = this.#tunnels.get(address) ?? new Tunnel(address, this.#handleFragment);
+    this.#tunnels.set(address, tunnel);
+    if (is_reachable && tunnel.confirmedAt === -Infinity) tunnel.backoff = new Backoff();
+    tunnel.confirmedAt = is_reachable ? performance.now() : -Infinity;
+    if (certificate_hashes.length)
+      tunnel.hashes = certificate_hashes.map((base64) => ({
+        algorithm: "sha-256",
+        value: Uint8Array.from(atob(base64), (character) => character.charCodeAt(0)),
+      }));
+  }
+
+  /** @param {string} address */
+  findTunnel(address) {
+    return this.#tunnels.get(address);
   }
 
   /**
@@ -182,8 +198,14 @@ export class Tunnels {
     const tunnel = this.#tunnels.get(address);
     tunnel?.sendFragment(fragment);
     if (tunnel && !tunnel.needsSession()) return;
-    this.#requestRelays();
-    if (!tunnel?.hashes.length) return;
+    this.#requestRelays(address);
+    this.dialIfDue(address);
+  }
+
+  /** @param {string} address */
+  dialIfDue(address) {
+    const tunnel = this.#tunnels.get(address);
+    if (!tunnel?.hashes.length || !tunnel.needsSession()) return;
     if (this.#isOutage) this.#dialNextRelay();
     else if (tunnel.backoff.hasElapsed()) this.#dialRelay(tunnel);
   }

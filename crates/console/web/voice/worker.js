@@ -1,111 +1,30 @@
-// The Worker that runs the headset. It passes audio, datagrams and commands to the WebAssembly module,
-// and makes no decision about speech. Neither audio nor datagrams pass through the page's thread.
+// The console's Worker. Its key ends with it, and a control node lists the relays.
 
-import initializeModule, { BrowserHeadset, DeviceKey } from "./engine.js";
+import initializeModule, { DeviceKey } from "./engine.js";
+import { announceKey, handleFragment, headset, listenForMessages, startHeadset } from "./runner.js";
 import { Tunnels } from "./tunnels.js";
 
-const BLOCK_SAMPLE_COUNT = 128;
-const SAMPLES_PER_MS = 48;
-const STATUS_INTERVAL_MS = 100;
 const RELAY_REQUEST_INTERVAL_MS = 1000;
-/** A page that hangs cannot report the release of the talk button. */
-const PAGE_TIMEOUT_MS = 2000;
 
-/** @type {BrowserHeadset | undefined} */
-let headset;
 /** @type {DeviceKey} */
 let key;
-/** How many blocks are rendered before the audio thread needs them. */
-let leadBlockCount = 0;
-let dropoutCount = 0;
 let relaysRequestedAt = -Infinity;
-/** When the talk button counts as released, unless the page confirms it again. */
-let pressExpiresAt = Infinity;
 
-const tunnels = new Tunnels(
-  (relay, fragment) => headset?.handleFragment(performance.now(), relay, fragment),
-  () => {
-    if (performance.now() - relaysRequestedAt < RELAY_REQUEST_INTERVAL_MS) return;
-    relaysRequestedAt = performance.now();
-    postMessage({ event: "relays_needed" });
-  },
-);
+const tunnels = new Tunnels(handleFragment, () => {
+  if (performance.now() - relaysRequestedAt < RELAY_REQUEST_INTERVAL_MS) return;
+  relaysRequestedAt = performance.now();
+  postMessage({ event: "relays_needed" });
+});
 
-/** @type {import("./engine.js").Host} */
-const host = {
-  sendFragment: (relay, fragment) => tunnels.sendFragment(relay, fragment),
-  publishEvent: (json) => postMessage({ ...JSON.parse(json), output_dropout_count: dropoutCount }),
-  writeState: (state) => postMessage({ event: "state_changed", state }),
-};
-
-/** @param {string} command */
-function executeCommand(command) {
-  try {
-    headset?.executeCommand(performance.now(), command);
-  } catch (error) {
-    if (!(error instanceof Error) || error instanceof WebAssembly.RuntimeError) throw error;
-    postMessage({ event: "error", message: error.message });
-  }
-}
-
-/** @type {Record<string, (message: any) => unknown>} */
-const HANDLERS = {
+listenForMessages({
   grant({ grant, state }) {
     tunnels.updateRelays(grant.relays);
-    if (headset) headset.updateGrant(performance.now(), key, JSON.stringify(grant));
-    else headset = new BrowserHeadset(performance.now(), host, key, JSON.stringify(grant), state);
+    if (headset) return headset.updateGrant(performance.now(), key, JSON.stringify(grant));
+    // Each start has a new grant, so none is stored.
+    const outputs = { sendFragment: tunnels.sendFragment.bind(tunnels), writeGrant() {} };
+    startHeadset(key, JSON.stringify(grant), state, outputs);
   },
   relays: ({ relays }) => tunnels.updateRelays(relays),
-  state_stored: ({ isStored }) => headset?.finishStateWrite(performance.now(), isStored),
-  command({ command }) {
-    if (command === "press") pressExpiresAt = performance.now() + PAGE_TIMEOUT_MS;
-    if (command === "release") pressExpiresAt = Infinity;
-    [command, "status"].forEach(executeCommand);
-  },
-  heartbeat({ inputLatencyMs, outputLatencyMs }) {
-    if (pressExpiresAt < Infinity) pressExpiresAt = performance.now() + PAGE_TIMEOUT_MS;
-    headset?.setLatencies(
-      inputLatencyMs,
-      outputLatencyMs + (leadBlockCount * BLOCK_SAMPLE_COUNT) / SAMPLES_PER_MS,
-    );
-  },
-  /** @param {{port: MessagePort, leadMs: number}} message */
-  worklet({ port, leadMs }) {
-    leadBlockCount = Math.ceil((leadMs * SAMPLES_PER_MS) / BLOCK_SAMPLE_COUNT);
-    const samples = new Float32Array(BLOCK_SAMPLE_COUNT);
-    port.onmessage = ({ data }) => {
-      dropoutCount = data.dropoutCount;
-      headset?.renderAudio(performance.now(), samples);
-      port.postMessage({ index: data.index + leadBlockCount, samples });
-      if (data.input) headset?.captureAudio(performance.now(), data.input);
-    };
-  },
-  /** @param {{readable: ReadableStream<AudioData>}} message */
-  async microphone({ readable }) {
-    for await (const audio of readable) {
-      const samples = new Float32Array(audio.numberOfFrames);
-      audio.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
-      audio.close();
-      headset?.captureAudio(performance.now(), samples);
-    }
-  },
-};
-
-onmessage = ({ data }) => HANDLERS[data.type](data);
-// The page restarts the Worker after an error.
-onunhandledrejection = ({ reason }) => reportError(reason);
-
-initializeModule().then(() => {
-  key = new DeviceKey();
-  postMessage({ event: "loaded", certificate_request: key.getCertificateRequest() });
-  // `performance.now` may stop while the machine sleeps.
-  let [tickTime, monotonicTickTime] = [Date.now(), performance.now()];
-  // Unlike the page's timers, this one keeps its rate in a hidden tab.
-  setInterval(() => {
-    if (performance.now() > pressExpiresAt) HANDLERS.command({ command: "release" });
-    executeCommand("status");
-    const [intervalMs, monotonicIntervalMs] = [Date.now() - tickTime, performance.now() - monotonicTickTime];
-    postMessage({ event: "tick", intervalMs, monotonicIntervalMs });
-    [tickTime, monotonicTickTime] = [Date.now(), performance.now()];
-  }, STATUS_INTERVAL_MS);
 });
+
+initializeModule().then(() => announceKey((key = new DeviceKey())));

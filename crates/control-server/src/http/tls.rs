@@ -4,18 +4,16 @@ mod client_verifier;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use jiff::{SignedDuration, Timestamp};
 use quayvox_api::API_SERVER_NAME;
 use quayvox_node::NodeConfig;
-use quayvox_node::pki::{create_crypto_provider, decode_private_key};
+use quayvox_node::https_certificate::{OperatorCertificate, decode_certified_key};
+use quayvox_node::pki::create_crypto_provider;
 use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::ServerName;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tokio_rustls::TlsAcceptor;
@@ -30,13 +28,9 @@ pub(crate) fn build_acceptor(
     server: Arc<Server>,
     config: &NodeConfig,
 ) -> anyhow::Result<TlsAcceptor> {
-    let operator_certificate = match (&config.control.api_certificate, &config.control.api_key) {
-        (Some(chain), Some(key)) => {
-            Some(Mutex::new(OperatorCertificate::load([chain.clone(), key.clone()])?))
-        }
-        (None, None) => None,
-        _ => bail!("control.api_certificate and control.api_key must be set together"),
-    };
+    let paths = [&config.control.api_certificate, &config.control.api_key];
+    let operator_certificate =
+        OperatorCertificate::load("control.api_certificate and control.api_key", paths)?;
     let provider = Arc::new(create_crypto_provider());
     let verifier = Arc::new(ClientVerifier::new(server.authorities.clone()));
     let resolver = CertificateResolver { server, operator_certificate, issued: Mutex::default() };
@@ -53,7 +47,7 @@ pub(crate) fn build_acceptor(
 /// invalidates a whole certificate.
 struct CertificateResolver {
     server: Arc<Server>,
-    operator_certificate: Option<Mutex<OperatorCertificate>>,
+    operator_certificate: Option<OperatorCertificate>,
     /// By hosts. The keys exist only in memory.
     issued: Mutex<HashMap<Vec<String>, IssuedCertificate>>,
 }
@@ -108,7 +102,7 @@ impl ResolvesServerCert for CertificateResolver {
         if let Some(certificate) = &self.operator_certificate
             && hello.server_name() != Some(API_SERVER_NAME)
         {
-            let key = certificate.lock().expect("no panic while locked").reload_if_modified();
+            let key = certificate.reload_if_modified();
             let mut names = hosts.iter().map(String::as_str).chain(hello.server_name());
             if names.any(|name| verify_host(&key, name).is_ok()) {
                 return Some(key);
@@ -123,47 +117,6 @@ impl std::fmt::Debug for CertificateResolver {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("CertificateResolver")
     }
-}
-
-struct OperatorCertificate {
-    /// The chain's and the private key's.
-    paths: [PathBuf; 2],
-    modification_times: [Option<SystemTime>; 2],
-    key: Arc<CertifiedKey>,
-}
-
-impl OperatorCertificate {
-    fn load(paths: [PathBuf; 2]) -> anyhow::Result<Self> {
-        let modification_times = read_modification_times(&paths);
-        let [chain, private_key] = paths.each_ref().map(|path| {
-            std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))
-        });
-        let key = decode_certified_key(&chain?, &private_key?).with_context(|| {
-            format!("control.api_certificate and control.api_key must be a PEM chain and its key, got {paths:?}")
-        })?;
-        Ok(Self { paths, modification_times, key })
-    }
-
-    fn reload_if_modified(&mut self) -> Arc<CertifiedKey> {
-        let times = read_modification_times(&self.paths);
-        if std::mem::replace(&mut self.modification_times, times) != times {
-            match Self::load(self.paths.clone()) {
-                Ok(reloaded) => *self = reloaded,
-                Err(error) => tracing::warn!("keeping the previous HTTPS certificate: {error:#}"),
-            }
-        }
-        self.key.clone()
-    }
-}
-
-fn read_modification_times(paths: &[PathBuf; 2]) -> [Option<SystemTime>; 2] {
-    paths.each_ref().map(|path| path.metadata().and_then(|metadata| metadata.modified()).ok())
-}
-
-fn decode_certified_key(chain: &str, private_key: &str) -> anyhow::Result<Arc<CertifiedKey>> {
-    let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<_, _>>()?;
-    Ok(CertifiedKey::from_der(chain, decode_private_key(private_key)?, &create_crypto_provider())?
-        .into())
 }
 
 fn verify_host(key: &CertifiedKey, host: &str) -> anyhow::Result<()> {

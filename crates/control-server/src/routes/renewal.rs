@@ -7,12 +7,12 @@ use axum::Extension;
 use bytes::Bytes;
 use quayvox_api::types::*;
 use quayvox_control::{CertificateRecord, CertificateRecords, Command, Request};
-use quayvox_node::pki::{PkiError, Subject, decode_certificate};
+use quayvox_node::pki::{PkiError, Subject, TlsCredentials, decode_certificate};
 use quayvox_node::renewal::{resolve_host, sign_update, verify_check};
 use quayvox_node::trust::{TrustBundle, TrustedAuthority, hash_certificate_key, hash_public_key};
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::operation::UpdateNode;
-use quayvox_routing::{Change, Topology};
+use quayvox_routing::{Change, Role, Topology};
 
 use super::credentials::require_member;
 use super::prelude::*;
@@ -24,6 +24,7 @@ pub fn build_router() -> ApiRouter {
         .routes(routes!(get_topology))
         .routes(routes!(check_credentials))
         .routes(routes!(renew_certificate))
+        .routes(routes!(issue_page_certificate))
 }
 
 /// Get the sites and nodes; needs a TLS client certificate, and no majority
@@ -173,6 +174,28 @@ async fn renew_certificate(
         submit_records(&server, vec![record], false).await?;
     }
     Ok(Json(RenewedCertificate { certificate }))
+}
+
+/// Get an HTTPS certificate for a relay's own host; needs its TLS client certificate, and no majority
+#[utoipa::path(post, path = "/v1/certificates/page", security(()),
+    responses((status = OK, body = Object)))]
+async fn issue_page_certificate(
+    server: Anonymous,
+    Extension(peer): Extension<Peer>,
+) -> JsonResult<TlsCredentials> {
+    let (identity, state) = (require_certificate(&server, peer)?, server.control.get_state());
+    let mut relays = state.snapshot.topology.iter_nodes(Role::Relay);
+    let relay = relays.find(|relay| Identity::from(*relay) == identity);
+    let host = relay.map(|relay| match &relay.host {
+        Some(host) => host.to_lowercase(),
+        None => relay.address.ip().to_string(),
+    });
+    // An internal name would let the relay pose as another node.
+    let host = host.filter(|host| !host.contains("quayvox.internal")).ok_or_else(|| {
+        HttpError::new(ErrorCode::Forbidden, "only a relay gets a certificate for its host")
+    })?;
+    let now = server.control.get_time().max(jiff::Timestamp::now());
+    Ok(Json(server.authorities.get_local().issuer.issue_https_credentials(vec![host], now.into())?))
 }
 
 fn require_certificate(server: &Server, peer: Peer) -> HttpResult<Identity> {

@@ -43,7 +43,7 @@ fn each_endpoint_needs_a_token_unless_documented_as_public() {
     });
     public_paths.sort();
     let expected = "/ca.pem /healthz /readyz /v1/bridge/certificates /v1/bridge/report \
-                    /v1/certificates/check /v1/certificates/renew \
+                    /v1/certificates/check /v1/certificates/page /v1/certificates/renew \
                     /v1/enrol/headset /v1/enrol/node /v1/enrol/page /v1/openid /v1/openid/authorization \
                     /v1/openid/session /v1/session /v1/topology";
     assert_eq!(public_paths.join(" "), expected);

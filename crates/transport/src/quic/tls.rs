@@ -9,8 +9,10 @@ use rustls::AlertDescription;
 use rustls::client::WebPkiServerVerifier;
 use rustls::pki_types::CertificateDer;
 use rustls::server::WebPkiClientVerifier;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 
 use super::server_verifier::NodeVerifier;
+use crate::external_key::ExternalKey;
 use crate::pki::{
     PkiError, Subject, TlsCredentials, create_crypto_provider, decode_certificate,
     decode_private_key,
@@ -35,8 +37,14 @@ impl TlsConfigs {
             Arc::new(TrustBundle::from_pem(&credentials.ca_certificate)?.build_root_store()?);
         let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = NodeVerifier(verifier.build().map_err(PkiError::from_cause)?);
-        let chain = vec![decode_certificate(&credentials.certificate)?];
-        let key = decode_private_key(&credentials.private_key)?;
+        let key = match credentials.private_key.as_str() {
+            "" => ExternalKey::get_installed()?.attach_certificate(&credentials.certificate)?,
+            private_key => {
+                let chain = vec![decode_certificate(&credentials.certificate)?];
+                CertifiedKey::from_der(chain, decode_private_key(private_key)?, &provider)?
+            }
+        };
+        let key = Arc::new(SingleCertAndKey::from(key));
         let protocols: Vec<Vec<u8>> =
             protocol_versions.iter().map(|version| format!("quayvox/{version}").into()).collect();
 
@@ -44,12 +52,12 @@ impl TlsConfigs {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(verifier))
-            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+            .with_client_cert_resolver(key.clone());
         client.alpn_protocols = protocols.clone();
         // A resumed session would skip the check of the certificate's expiry.
         client.resumption = rustls::client::Resumption::disabled();
         let client = Arc::new(client.try_into().map_err(PkiError::from_cause)?);
-        if matches!(Subject::from_der(&chain[0])?.identity, Identity::Headset { .. }) {
+        if matches!(credentials.parse_subject()?.identity, Identity::Headset { .. }) {
             return Ok(Self { client, server: None });
         }
 
@@ -57,7 +65,7 @@ impl TlsConfigs {
         let mut server = rustls::ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier.map_err(PkiError::from_cause)?)
-            .with_single_cert(chain, key)?;
+            .with_cert_resolver(key);
         server.alpn_protocols = protocols;
         server.send_tls13_tickets = 0;
         Ok(Self {

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use quayvox_protocol::renewal::{CredentialsCheck, CredentialsUpdate};
 use quayvox_routing::Topology;
 
-use super::proof::{build_check, verify_update};
+use super::proof::{build_check, build_updated_credentials};
 use super::{Error, KeyHolder};
 use crate::Credentials;
-use crate::pki::{PkiError, SigningRequest, TlsCredentials};
+use crate::pki::{PkiError, SigningRequest};
 
 pub(super) struct PendingCheck {
     pub check: CredentialsCheck,
@@ -48,20 +48,11 @@ impl CredentialsFile {
         pending: &PendingCheck,
         update: CredentialsUpdate,
     ) -> Result<bool, Error> {
-        verify_update(&update, &pending.check)?;
         let previous = &self.credentials.tls;
-        let mut tls = TlsCredentials { ca_certificate: update.ca_certificate, ..previous.clone() };
-        if let Some(certificate) = update.certificate {
-            (tls.certificate, tls.private_key) = (certificate, pending.private_key.clone());
-        }
+        let tls =
+            build_updated_credentials(previous, &pending.check, &pending.private_key, &update)?;
         if tls == *previous {
             return Ok(false);
-        }
-        tls.verify_signatures()?;
-        let (expected, actual) =
-            (previous.parse_subject()?.identity, tls.parse_subject()?.identity);
-        if actual != expected {
-            return Err(format!("expected a certificate of {expected:?}, got {actual:?}").into());
         }
         if let Some(holder) = &self.key_holder {
             holder.adopt_credentials(&tls, update.ca_private_key.as_deref())?;

@@ -122,6 +122,8 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Verifying stored data, and binding it to its cluster](stored-integrity.md)
 - [What grows on disk, and where it stops](storage-growth.md)
 - [Recording](recording.md)
+- [A bridge's lines](bridge-lines.md)
+- [One bridge at a time on a radio line](radio-leases.md)
 - [Following the installation page](installation.md)
 - [Routine jobs at peak load](operations-under-load.md)
 - [Replaying log entries of earlier releases](replay-rules.md)

@@ -24,7 +24,7 @@ for name in datapath realtime; do
 done
 install -D -m 644 -t $root/usr/lib/systemd/system "$packaging/quayvox-headset.service"
 install -D -m 644 "$packaging/debian/copyright" $documentation/copyright
-install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,headset-*.conf,headset.env,port.toml,relay-xdp-receive.conf}
+install -D -m 644 -t $documentation/examples "$packaging"/{alerts.yml,bridge-devices.conf,headset-*.conf,headset.env,port.toml,relay-xdp-receive.conf}
 cp -r "$packaging"/../{docs/*,scenarios} $documentation
 
 write_file() {

@@ -28,6 +28,7 @@ import { createEvacuationPage } from "./pages/evacuation.js";
 import { createGuestPage } from "./pages/guests.js";
 import { createHistoryPage } from "./pages/history.js";
 import { createIncidentPage } from "./pages/incidents.js";
+import { createLinePage } from "./pages/lines.js";
 import { createPeoplePage } from "./pages/people.js";
 import { createRosterPage } from "./pages/rosters.js";
 import { Poller } from "./poller.js";
@@ -47,6 +48,7 @@ const PAGES = {
   People: createPeoplePage,
   Devices: createDevicePage,
   Guests: createGuestPage,
+  Lines: createLinePage,
   Audit: createAuditPage,
   Incidents: createIncidentPage,
   Reports: createHistoryPage,

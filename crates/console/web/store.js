@@ -8,7 +8,7 @@ const DEVICE_FAULTS = ["", "microphone lost", "earpiece lost", "microphone and e
 const LOST_LINKS = ["", "first link down", "second link down", "one link down"];
 
 /** @typedef {{id: number, name: string, searchText: string, site: number | null}} Entity */
-/** @typedef {{number?: string, device?: string, call_with?: number}} UserDetails */
+/** @typedef {{number?: string, device?: string, call_with?: number, line?: "telephone" | "caller" | "radio"}} UserDetails */
 /** @typedef {Entity & {muted: boolean, dispatcher: boolean, isBrowser: boolean, details: UserDetails, channels: number[], listenOnly: number[]}} User */
 /** @typedef {Entity & {priority: boolean, safetyCritical: boolean, recorded: boolean, evacuation: boolean, allowsPages: boolean, patches: number[], members: Set<User>}} Channel */
 /** @typedef {{site: number, poorLink: boolean, lostLink: string, powerSave: boolean, deviceFault: string, talkChannel: number | null}} Presence */

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::Stream;
-use quayvox_api::types::{Alert, BoardMessage, ChannelRow, Position, UserRow, UserRowDetails};
+use quayvox_api::types::{
+    Alert, BoardMessage, ChannelRow, LineRole, Position, UserRow, UserRowDetails,
+};
 use quayvox_routing::{Channel, ChannelId, Snapshot, User, UserId, UserKind};
 use tokio::sync::broadcast;
 use tokio::task::block_in_place;
@@ -126,12 +128,15 @@ impl Contents {
             }
         }
         // A holder's row has its device's label.
-        for id in BTreeSet::from_iter(affected.users.iter().map(|id| snapshot.get_acting_user(*id)))
-        {
+        let spares = snapshot.iter_line_slots().map(|entry| entry.user.id);
+        let spares = spares.filter(|id| self.soft.is_online(*id) != previous.soft.is_online(*id));
+        let edited = affected.users.iter().map(|id| snapshot.get_acting_user(*id));
+        for id in BTreeSet::from_iter(edited.chain(spares)) {
             let user = snapshot.users.get(&id);
             let kind = user.or(previous.snapshot.users.get(&id)).map(|user| user.kind);
             match user {
                 _ if kind == Some(UserKind::Device) => {}
+                Some(user) if self.soft.is_unlisted(user) => message.removed_users.push(id),
                 Some(user) => message.users.push(build_user_row(snapshot, user)),
                 None => message.removed_users.push(id),
             }
@@ -177,6 +182,11 @@ fn build_user_row(snapshot: &Snapshot, user: &User) -> UserRow {
         number: user.number.clone(),
         device: user.device.map(|id| snapshot.users[&id].name.clone()),
         call_with: snapshot.find_call_partner(user).map(|partner| partner.id),
+        line: user.line.as_ref().map(|slot| match (&slot.line.radio, &slot.call) {
+            (Some(_), _) => LineRole::Radio,
+            (_, Some(_)) => LineRole::Caller,
+            _ => LineRole::Telephone,
+        }),
     };
     let details = (details != UserRowDetails::default()).then_some(details);
     let (name, channels) = (user.name.clone(), user.channels.clone());

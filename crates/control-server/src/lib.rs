@@ -237,6 +237,7 @@ async fn serve_api(
     tokio::spawn(openid::supervise_recorded_sessions(server.clone()));
     tokio::spawn(route_expiry::expire_routes(server.clone()));
     tokio::spawn(bridges::calls::record_calls(server.clone()));
+    tokio::spawn(bridges::emergencies::ring_numbers(server.clone()));
     tokio::spawn(scheduler::run_due_schedules(server.clone()));
     let wait_for_signal = || async {
         while !shutdown_flag.load(Ordering::Relaxed) {

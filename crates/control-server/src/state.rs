@@ -151,7 +151,11 @@ impl NodeState {
             message: self.get_health().message,
             lineage,
             version,
-            user_count: self.snapshot.iter_routed_users().count(),
+            user_count: self
+                .snapshot
+                .iter_routed_users()
+                .filter(|user| !self.soft.is_unlisted(user))
+                .count(),
             online_user_count: self.soft.collect_presence().len(),
             channel_count: self.snapshot.iter_channels().count(),
             problems: collect_problems(self, &nodes),

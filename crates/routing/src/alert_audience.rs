@@ -20,7 +20,10 @@ impl Snapshot {
         sender: UserId,
         former_channels: &[ChannelId],
     ) -> Vec<UserId> {
-        let can_hear = |id: &&UserId| self.users[*id].profile != Profile::Announcement;
+        // A line plays no siren, so it must not count as someone who hears one.
+        let can_hear = |id: &&UserId| {
+            !matches!(self.users[*id].profile, Profile::Announcement | Profile::Line)
+        };
         let is_person = |id: &&UserId| self.users[*id].kind != UserKind::Browser && can_hear(id);
         let count_members = |channel: &Channel| {
             channel.listeners.iter().filter(is_person).take(MAX_CREW_SIZE + 1).count()

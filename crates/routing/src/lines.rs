@@ -111,6 +111,9 @@ pub struct LineCall {
     /// A dispatcher has ended the call, and the bridge has not confirmed that yet.
     #[prost(bool, tag = 8)]
     pub is_dropped: bool,
+    /// An escalated emergency has caused it. `name` then has the sender.
+    #[prost(bool, tag = 9)]
+    pub is_emergency: bool,
 }
 
 /// What makes a user part of a line.
@@ -275,9 +278,9 @@ impl User {
         self.line.as_ref().is_some_and(|slot| slot.ignored_talkers.contains(&talker.0))
     }
 
-    /// Returns whether this is a telephone line's slot that has no call.
-    pub fn is_idle_slot(&self) -> bool {
-        self.line.as_ref().is_some_and(|slot| slot.line.radio.is_none() && slot.call.is_none())
+    /// Returns whether this is a slot without a call, other than the first, which stands for its line.
+    pub fn is_spare_slot(&self) -> bool {
+        self.line.as_ref().is_some_and(|slot| slot.index > 0 && slot.call.is_none())
     }
 }
 

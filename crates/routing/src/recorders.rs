@@ -17,6 +17,13 @@ impl Topology {
         recorders
     }
 
+    /// Returns a copy for a recorder, which needs no bridge and may not know that role.
+    pub fn omit_bridges(&self) -> Self {
+        let mut topology = self.clone();
+        topology.nodes.retain(|_, node| node.role != Role::Bridge);
+        topology
+    }
+
     /// Returns a copy for a headset, which needs neither and may not know those roles.
     pub fn omit_recorders_and_bridges(&self) -> Self {
         let mut topology = self.clone();

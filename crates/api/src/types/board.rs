@@ -33,6 +33,17 @@ pub struct UserRowDetails {
     pub device: Option<Arc<str>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub call_with: Option<UserId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub line: Option<LineRole>,
+}
+
+/// What a user of a bridge's line stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LineRole {
+    Telephone,
+    Caller,
+    Radio,
 }
 
 /// `[id, name, site, flags, patched channels]`; see [`BoardMessage::channels`].
@@ -71,7 +82,8 @@ pub struct BoardMessage {
     pub removed_channels: Vec<ChannelId>,
     /// `[id, name, site, flags, channels, listen-only channels]`; flags: 1 muted, 2 dispatcher,
     /// 4 has an enrolled headset or a pooled device, 8 browser user. One more element follows if
-    /// it has any field: `{"number", "device": label, "call_with": user id}`.
+    /// it has any field: `{"number", "device": label, "call_with": user id,
+    /// "line": "telephone", "caller" or "radio"}`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<Value>>)]
     pub users: Vec<UserRow>,

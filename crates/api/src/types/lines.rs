@@ -68,6 +68,8 @@ pub struct DropRequest {
     pub key: String,
     /// A call's `user`; or the number or name of a caller who has only one call.
     pub caller: String,
+    /// A conflict if the call has started or changed after this version.
+    pub base_version: Option<quayvox_routing::Version>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

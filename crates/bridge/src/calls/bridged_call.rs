@@ -1,6 +1,6 @@
 //! One telephone call and its headset: each follows the other's state, and they exchange audio.
 
-use quayvox_audio::{CuePlayer, FRAME_SAMPLE_COUNT};
+use quayvox_audio::{Cue, CuePlayer, FRAME_SAMPLE_COUNT};
 use quayvox_headset::TalkMode;
 use quayvox_protocol::time::LocalTime;
 use quayvox_telephony::sip::{Call, CallState, Rejection};
@@ -30,8 +30,11 @@ impl BridgedCall {
     /// Passes 20 ms of audio each way. `due_at` is the block's scheduled time.
     pub fn process_block(&mut self, now: LocalTime, due_at: LocalTime) {
         self.call.receive_packets(now);
-        if matches!(self.call.get_state(), CallState::Connected | CallState::Held) {
-            self.headset.mark_answered();
+        if matches!(self.call.get_state(), CallState::Connected | CallState::Held)
+            && self.headset.mark_answered()
+            && self.headset.is_emergency()
+        {
+            self.cues.enqueue_cue(Cue::Emergency);
         }
         if self.headset.get_state() == LineState::Connected
             && !std::mem::replace(&mut self.is_answered, true)

@@ -113,11 +113,18 @@ impl LineHeadset {
         self.state
     }
 
-    /// For an outgoing call whose far end has answered.
-    pub fn mark_answered(&mut self) {
-        if !std::mem::replace(&mut self.is_answered, true) {
+    /// For an outgoing call whose far end has answered. Returns whether that is new.
+    pub fn mark_answered(&mut self) -> bool {
+        let is_new = !std::mem::replace(&mut self.is_answered, true);
+        if is_new {
             self.lines.record_answer(self.get_headset().user);
         }
+        is_new
+    }
+
+    /// Returns whether an escalated emergency has caused the call.
+    pub fn is_emergency(&self) -> bool {
+        self.call.is_emergency
     }
 
     /// Like a drop. If an outgoing call was never answered, the list of lines shows `reason`.

@@ -21,6 +21,8 @@ use crate::lines::{Lines, SlotHeadset};
 const BLOCK_DURATION: Duration = Duration::from_millis(20);
 /// After a longer stall, the blocks that were due are skipped.
 const MAX_LAG: Duration = Duration::from_millis(100);
+/// A line that has just opened listens for this long, because the radio may be receiving.
+const START_DELAY: Duration = Duration::from_millis(300);
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -143,6 +145,7 @@ impl Runner {
         let (clock, waker) = (self.lines.clock, Waker::new()?);
         let mut machine = HalfDuplex::new((&self.radio).into());
         let (mut due_at, mut linked_at) = (clock.now(), clock.now());
+        let first_transmission_at = due_at + START_DELAY;
         let (mut generation, mut is_receiving) = (0, false);
         loop {
             headset.exchange_datagrams(drop);
@@ -163,7 +166,8 @@ impl Runner {
             let has_carrier =
                 equipment.read_block([now, due_at], &mut radio_samples, is_receiving)?;
             let has_talker = headset.render_audio(&mut channel_samples);
-            let channel_samples = has_talker.then_some(&channel_samples);
+            let channel_samples =
+                (has_talker && now >= first_transmission_at).then_some(&channel_samples);
             let output = machine.process_block(Input {
                 radio_samples: &radio_samples,
                 has_carrier,

@@ -176,7 +176,8 @@ export class Card {
     if (row.title !== user.name) setText(row.children[0], (row.title = user.name));
     const presence = store.presence.get(user.id);
     const states = [
-      !presence && "offline",
+      user.details.line,
+      !presence && user.details.line !== "telephone" && "offline",
       user.muted ? "muted" : presence?.talkChannel === channel.id && "talking",
       user.details.call_with && `call with ${store.users.get(user.details.call_with)?.name}`,
       user.isBrowser && "browser",

@@ -4,6 +4,7 @@ import { canChange, session } from "../api.js";
 import { createDialogSubmitter, submitChange } from "../changes.js";
 import { createButton, createCheckbox, createElement, createRow, showToast } from "../dom.js";
 import { createNameList, MAX_NAME_COUNT, requireConfirmation, setDialogTitle, showDialog } from "../forms.js";
+import { dropCall } from "../pages/lines.js";
 import { canChangeEntity, canChangeMembers, store, subscribeTo, unassigned } from "../store.js";
 import { ChannelPicker } from "./channel_picker.js";
 import { showUserDialog } from "./editors.js";
@@ -49,11 +50,20 @@ export class Selection {
     }),
     Escape: createButton("Clear", () => this.clearAll()),
   };
+  /** It has no shortcut key, because a dropped call cannot be undone. */
+  #dropButton = createButton(
+    "Drop call",
+    () => {
+      this.#listCallers().forEach((name) => dropCall(name, this.#baseVersion));
+      this.clearAll();
+    },
+    "danger",
+  );
   toolbar = createElement(
     "div",
     { className: "actions", role: "toolbar", hidden: true },
     this.#label,
-    createRow(...Object.values(this.buttons)),
+    createRow(...Object.values(this.buttons), this.#dropButton),
   );
 
   /**
@@ -95,12 +105,17 @@ export class Selection {
   renderToolbar() {
     const [names, hiddenCount] = [this.#listNames(), this.#countHidden()];
     this.toolbar.hidden = names.length === 0;
+    this.#dropButton.hidden = this.#listCallers().length === 0;
     this.buttons.d.disabled = names.length !== 1;
     const forbidden = [...this.memberships.values()].filter(({ channel }) => !canChangeMembers(channel));
     const canLeave = forbidden.length < this.memberships.size && forbidden.every(isRetainedByDefault);
     this.buttons.m.disabled = this.buttons.l.disabled = !canLeave;
     const count = `${names.length.toLocaleString()} selected${hiddenCount ? `, ${hiddenCount} not shown` : ""}: `;
     this.#label.replaceChildren(createNameList(names, createElement("strong", {}, count)));
+  }
+
+  #listCallers() {
+    return listNames([...this.memberships.values()].filter(({ user }) => user.details.line === "caller"));
   }
 
   #countHidden() {

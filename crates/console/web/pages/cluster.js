@@ -277,6 +277,7 @@ export function createClusterPage(signal) {
         "Datagrams/s": "sent_datagrams_per_s",
       }),
       createNodeTable("recorder", "Recorder", {}),
+      createNodeTable("bridge", "Bridge", { "Calls and radios": "headset_count" }),
     );
   }
   subscribeTo("status", renderStatus, signal);

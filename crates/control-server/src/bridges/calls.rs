@@ -60,6 +60,7 @@ fn derive_correction(state: &NodeState, entry: SlotUser) -> Option<(String, Vec<
             number: sanitize_caller_text(&call.number),
             name: sanitize_caller_text(&call.name),
             target: slot.line.target,
+            is_emergency: false,
             ..call
         };
         let is_expected = slot.line.radio.is_none() && !call.is_outgoing;
@@ -83,15 +84,15 @@ fn derive_correction(state: &NodeState, entry: SlotUser) -> Option<(String, Vec<
     has_ended.then(|| (build_actor(bridge), snapshot.derive_call_change(entry, None)))
 }
 
-/// Returns the operations that make a bridge dial `number`. `line` and `target` default to each other's.
+/// Returns the operations that make a bridge dial the number of `call`. `line` and `target` default to each other's.
 pub fn derive_dial(
     state: &NodeState,
-    number: &str,
+    call: LineCall,
     line: Option<&str>,
     target: Option<LineTarget>,
     is_permitted: impl Fn(&User) -> bool,
 ) -> Result<Vec<Operation>, String> {
-    validate_telephone_number("number", number)?;
+    validate_telephone_number("number", &call.number)?;
     let snapshot = &state.snapshot;
     let reports = Vec::from_iter(
         snapshot
@@ -128,10 +129,9 @@ pub fn derive_dial(
         id: rand::random(),
         bridge: bridge.id.0,
         bridge_run: report.lease.run,
-        number: number.into(),
         is_outgoing: true,
         target,
-        ..LineCall::default()
+        ..call
     };
     Ok(snapshot.derive_call_change(entry, Some(call)))
 }

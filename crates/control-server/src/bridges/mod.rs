@@ -2,6 +2,7 @@
 //! state of each line. See `journal/bridge-lines.md`.
 
 pub mod calls;
+pub mod emergencies;
 pub mod status;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -3,9 +3,18 @@
 use std::sync::Arc;
 
 use quayvox_api::types::{BridgeReport, LineCallDetails, LineDetails, Problem, ProblemKind};
-use quayvox_routing::{Node, NodeId, Role, SlotUser};
+use quayvox_routing::{Node, NodeId, Role, SlotUser, User};
 
+use crate::soft_state::SoftState;
 use crate::state::NodeState;
+
+impl SoftState {
+    /// Returns whether lists omit `user`. A spare slot is online while it has a call that no majority
+    /// has recorded.
+    pub fn is_unlisted(&self, user: &User) -> bool {
+        user.is_spare_slot() && !self.is_online(user.id)
+    }
+}
 
 pub fn describe_lines(state: &NodeState) -> Vec<LineDetails> {
     let bridges = state.snapshot.topology.iter_nodes(Role::Bridge);

@@ -87,7 +87,10 @@ impl RecorderConnections {
             {
                 let is_behind =
                     |health: &&RecorderHealth| topology.revision > health.topology.into();
-                let topology = health.as_ref().filter(is_behind).map(|_| topology.encode().into());
+                let topology = health
+                    .as_ref()
+                    .filter(is_behind)
+                    .map(|_| topology.omit_bridges().encode().into());
                 let echoed_micros = clock.get_majority_time().and(health.as_ref()).map(|health| {
                     (LocalTime::from_micros(health.sent_at_micros) + (now - health_received_at))
                         .as_micros()

@@ -32,6 +32,7 @@ async fn list_devices(
     let (snapshot, is_match) =
         (&state.snapshot, build_filter(&state.snapshot, &ListQuery { search, site, stale })?);
     let users = snapshot.iter_users(if personal { UserKind::Person } else { UserKind::Device });
+    let users = users.filter(|user| user.line.is_none());
     let devices = users.filter(|user| !personal || !user.headsets.is_empty()).filter(|device| {
         let holder = device.holder.map(|id| &snapshot.users[&id]);
         let site = device.site.and_then(|id| snapshot.topology.sites.get(&id));

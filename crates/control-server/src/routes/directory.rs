@@ -29,6 +29,7 @@ async fn list_users(caller: Caller, Query(query): Query<UserListQuery>) -> HttpR
     let is_match = build_filter(&state.snapshot, &ListQuery { search, site, stale })?;
     let users = state.snapshot.iter_routed_users().filter(|user| {
         (!online || state.soft.is_online(user.id))
+            && !state.soft.is_unlisted(user)
             && user.number.iter().chain([&user.name]).any(|text| is_match(text, user.site))
     });
     Ok(block_in_place(|| {
@@ -169,7 +170,8 @@ fn describe_user(state: &NodeState, user: &User) -> UserDetails {
 }
 
 fn describe_channel(state: &NodeState, channel: &Channel) -> ChannelDetails {
-    let members = channel.listeners.iter().map(|id| &state.snapshot.users[id]).map(|user| Member {
+    let members = channel.listeners.iter().map(|id| &state.snapshot.users[id]);
+    let members = members.filter(|user| !state.soft.is_unlisted(user)).map(|user| Member {
         name: user.name.to_string(),
         listen_only: !channel.speakers.contains_key(&user.id),
         muted: user.muted,

@@ -77,7 +77,8 @@ async fn dial_number(
         request.user.iter().try_for_each(|user| caller.authorize_user(&state.snapshot, user))?;
         let is_permitted = |user: &User| caller.authorize_user(&state.snapshot, &user.name).is_ok();
         let number = request.number.replace([' ', '(', ')'], "");
-        derive_dial(state, &number, request.line.as_deref(), target, is_permitted)
+        let call = LineCall { number, ..LineCall::default() };
+        derive_dial(state, call, request.line.as_deref(), target, is_permitted)
             .map_err(HttpError::invalid)
     })
     .await
@@ -104,6 +105,13 @@ async fn drop_call(
                 .any(|text| fold_name(text) == key)
         });
         match exact.map_or(others.collect(), |call| vec![call])[..] {
+            [(entry, _)]
+                if request.base_version.is_some_and(|base| base < entry.user.changed_at) =>
+            {
+                let message =
+                    format!("the call of {:?} has just changed; select it again", entry.user.name);
+                Err(HttpError::new(ErrorCode::Conflict, message))
+            }
             [(entry, call)] => {
                 let call = LineCall { is_dropped: true, ..LineCall::clone(call) };
                 Ok(state.snapshot.derive_call_change(*entry, Some(call)))

@@ -35,6 +35,7 @@ async fn get_topology(server: Anonymous, Extension(peer): Extension<Peer>) -> Js
     require_member(snapshot, identity)?;
     Ok(Json(match identity {
         Identity::Headset { .. } => snapshot.topology.omit_recorders_and_bridges(),
+        Identity::Recorder(_) => snapshot.topology.omit_bridges(),
         _ => (*snapshot.topology).clone(),
     }))
 }

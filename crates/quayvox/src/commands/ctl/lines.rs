@@ -154,7 +154,7 @@ pub async fn run_command(command: LineCommand, context: &Context) -> anyhow::Res
             Request::post_json("/v1/lines/dial", &DialRequest { key, number, line, channel, user })
         }
         LineCommand::Drop { caller } => {
-            Request::post_json("/v1/lines/drop", &DropRequest { key, caller })
+            Request::post_json("/v1/lines/drop", &DropRequest { key, caller, base_version: None })
         }
         LineCommand::List => {
             let request = Request::get("/v1/lines").allow_stale(true);

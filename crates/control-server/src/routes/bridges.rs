@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request};
 use axum::http::request::Parts;
 use quayvox_api::types::*;
 use quayvox_protocol::transport::Identity;
@@ -13,9 +13,11 @@ use super::prelude::*;
 use super::renewal::sign_request;
 use crate::Server;
 use crate::bridges::{build_directory, compute_directory_digest};
-use crate::http::Peer;
+use crate::http::{Body, Peer};
 
 const MAX_CERTIFICATE_COUNT: usize = 256;
+/// A report has about 200 bytes for each call.
+const MAX_REPORT_SIZE: usize = 4 << 20;
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(report_bridge)).routes(routes!(certify_slots))
@@ -43,8 +45,10 @@ impl FromRequestParts<Arc<Server>> for Bridge {
 async fn report_bridge(
     server: Anonymous,
     Bridge(bridge): Bridge,
-    Json(report): Json<BridgeReport>,
+    request: Request,
 ) -> JsonResult<BridgeUpdate> {
+    let Body(body) = Body::read_with_limit(request, MAX_REPORT_SIZE).await?;
+    let report: BridgeReport = serde_json::from_slice(&body).map_err(HttpError::invalid)?;
     let state = server.control.get_state();
     let is_outdated = report.directory_digest != compute_directory_digest(&state.snapshot);
     Ok(Json(BridgeUpdate {

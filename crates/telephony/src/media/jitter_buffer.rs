@@ -15,7 +15,7 @@ use super::delay_estimator::DelayEstimator;
 use super::{Codec, DropReason, MediaError};
 
 const MAX_PACKET_COUNT: usize = 64;
-pub(super) const MAX_RATE_DEVIATION: f64 = 0.005;
+const MAX_RATE_DEVIATION: f64 = 0.005;
 /// The time constant of drift correction. A drift of 500 ppm leaves a steady error of 1 ms.
 const CORRECTION_SECONDS: f64 = 2.0;
 /// With more excess delay, packets with speech are skipped too.

@@ -10,7 +10,7 @@ use rtp_rs::RtpReader;
 use serde::Serialize;
 
 use super::jitter_buffer::JitterBuffer;
-use super::resampler::Resampler;
+use super::resampler::Upsampler;
 use super::source_latch::Sender;
 use super::srtp::SrtpState;
 use super::{MediaError, PayloadFormat, SourceFilter, SrtpKey};
@@ -53,8 +53,7 @@ pub struct RtpReceiver {
     ignored_ssrc: Option<u32>,
     sender: Option<Sender>,
     buffer: JitterBuffer,
-    resampler: Resampler,
-    decoded_samples: Vec<f32>,
+    resampler: Upsampler,
     /// The RTP timestamps of the latest two events. All packets of an event have the same one.
     event_timestamps: [Option<u32>; 2],
     digits: VecDeque<char>,
@@ -76,8 +75,7 @@ impl RtpReceiver {
             ignored_ssrc: None,
             sender: None,
             buffer: JitterBuffer::new(format.codec)?,
-            resampler: Resampler::create_upsampler(format.codec.get_sample_rate())?,
-            decoded_samples: Vec::new(),
+            resampler: Upsampler::new(format.codec.get_sample_rate()),
             event_timestamps: [None; 2],
             digits: VecDeque::new(),
             counters: ReceiverCounters::default(),
@@ -93,7 +91,7 @@ impl RtpReceiver {
     ) -> Result<(), MediaError> {
         if format.codec != self.format.codec {
             self.buffer = JitterBuffer::new(format.codec)?;
-            self.resampler = Resampler::create_upsampler(format.codec.get_sample_rate())?;
+            self.resampler = Upsampler::new(format.codec.get_sample_rate());
         }
         if filter != self.filter {
             self.sender = None;
@@ -185,9 +183,8 @@ impl RtpReceiver {
             remaining_count -= chunk.len();
             let time = now - convert_samples_to_duration(remaining_count);
             let rate = self.buffer.compute_rate(time, chunk.len() / factor);
-            self.decoded_samples.resize(self.resampler.prepare_output(chunk.len(), rate), 0.0);
-            if self.buffer.read_samples(time, &mut self.decoded_samples) {
-                self.resampler.convert_samples(&self.decoded_samples, chunk);
+            if self.buffer.read_samples(time, self.resampler.prepare_input(chunk.len(), rate)) {
+                self.resampler.convert_samples(chunk);
                 is_playing = true;
             } else {
                 chunk.fill(0.0);

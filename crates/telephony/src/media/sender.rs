@@ -4,7 +4,7 @@ use quayvox_audio::{FRAME_SAMPLE_COUNT, SAMPLE_RATE};
 use rtp_rs::RtpPacketBuilder;
 
 use super::codec::Encoder;
-use super::resampler::Resampler;
+use super::resampler::Downsampler;
 use super::srtp::SrtpState;
 use super::{MediaError, PayloadFormat, SrtpKey};
 
@@ -16,7 +16,7 @@ pub struct RtpSender {
     srtp: SrtpState,
     encoder: Encoder,
     /// `None` if the encoder takes 48 kHz.
-    resampler: Option<Resampler>,
+    resampler: Option<Downsampler>,
     ssrc: u32,
     sequence: u16,
     /// The RTP timestamp of the first of `samples`, in samples at 48 kHz.
@@ -41,7 +41,7 @@ impl RtpSender {
             format,
             srtp,
             encoder,
-            resampler: sample_rate.map(Resampler::create_downsampler).transpose()?,
+            resampler: sample_rate.map(Downsampler::new),
             ssrc: seed as u32,
             // An SRTP receiver that misses the packets before a rollover cannot authenticate any.
             sequence: (seed >> 49) as u16,

@@ -53,14 +53,17 @@ def sleep_until(unix_s: float) -> None:
 
 
 def place_blocks(blocks: list[tuple[float, np.ndarray]], start: float) -> np.ndarray:
-    """Returns `DURATION_S` of audio from the Unix time `start`. The blocks play back to back, as
-    early as lets 99% of them play after their arrival."""
-    blocks = [block for block in blocks if start <= block[0] < start + DURATION_S]
-    offsets = np.cumsum([0] + [len(samples) for _, samples in blocks[:-1]]) / SAMPLE_RATE
-    origin = np.percentile([arrival for arrival, _ in blocks] - offsets, 99)
-    silence = np.zeros(max(0, round((origin - start) * SAMPLE_RATE)))
-    audio = np.concatenate([silence, *(samples for _, samples in blocks)])
-    return np.resize(audio, DURATION_S * SAMPLE_RATE)
+    """Returns `DURATION_S` of audio from the Unix time `start`. The blocks of each second play back
+    to back, as early as lets each play after its arrival."""
+    audio = np.zeros((DURATION_S + 1) * SAMPLE_RATE)
+    for second in range(DURATION_S):
+        if group := [block for block in blocks if second <= block[0] - start < second + 1]:
+            offsets = np.cumsum([0] + [len(samples) for _, samples in group[:-1]]) / SAMPLE_RATE
+            origin = max([arrival - start for arrival, _ in group] - offsets)
+            samples = np.concatenate([samples for _, samples in group])
+            target = audio[round(origin * SAMPLE_RATE) :][: len(samples)]
+            target[:] = samples[: len(target)]
+    return audio
 
 
 class TimedTelephone:
@@ -129,7 +132,7 @@ class Probe:
             "telephone_to_telephone": TimedTelephone(cluster, "801"),
         }
         self.speech = SPEECH[: len(SPEECH) // 960 * 960]
-        self.started_at = time.time()
+        self.started_at, self.is_stopped = time.time(), False
         threading.Thread(target=self.send_speech, daemon=True).start()
 
     def send_speech(self) -> None:
@@ -138,6 +141,8 @@ class Probe:
         speech, noise = (encode_mu_law(part[:length]) for part in (REFERENCE_SPEECH, ROOM_NOISE))
         for position in range(0, 3600 * SAMPLE_RATE, BLOCK_LENGTH):
             sleep_until(self.started_at + (position + BLOCK_LENGTH) / SAMPLE_RATE)
+            if self.is_stopped:
+                return
             self.talker.process.stdin.write(pcm[position % len(pcm) :][:BLOCK_LENGTH].tobytes())
             if (position + BLOCK_LENGTH) % 960 == 0:
                 self.caller.send_packet(position // 960, speech)
@@ -212,7 +217,9 @@ def run_benchmark(cluster: Cluster, _is_control: bool) -> str:
     probe = Probe(cluster)
     print("Each path has its median and 95th percentile in ms, and the percentage that was heard.")
     loads = get_case(",".join(LOADS)).split(",")
-    return "; ".join(miss for name in loads for miss in measure_load(cluster, probe, name))
+    misses = [miss for name in loads for miss in measure_load(cluster, probe, name)]
+    probe.is_stopped = True
+    return "; ".join(misses)
 
 
 run_scenario(run_benchmark)

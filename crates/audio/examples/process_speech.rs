@@ -51,6 +51,7 @@ fn run_codec(options: &CodecOptions, frames: &mut [FrameSamples]) -> Result<(), 
     let mut encoder = Encoder::new(EncoderConfig {
         mode: if options.celt { CodecMode::Celt } else { CodecMode::Silk },
         bits_per_second: options.bits_per_second,
+        is_narrowband: false,
         complexity: options.complexity,
         fec_loss_percent: if options.fec { 10 } else { 0 },
     })?;

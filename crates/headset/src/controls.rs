@@ -72,6 +72,12 @@ impl Headset {
         self.transmitter.set_echo_filter(filter);
     }
 
+    /// States that the microphone has nothing above 4 kHz, as with G.711. From the next burst on,
+    /// encoding then costs half the CPU time.
+    pub fn set_narrowband(&mut self, is_narrowband: bool) {
+        self.transmitter.set_narrowband(is_narrowband);
+    }
+
     /// Returns how many more samples `capture` needs to complete a frame. Until the microphone has
     /// that many, passing them later adds no delay.
     pub fn get_missing_sample_count(&self) -> usize {

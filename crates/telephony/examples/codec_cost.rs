@@ -5,7 +5,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use quayvox_audio::{CodecMode, Decoder, Encoder, FRAME_DURATION, FrameSamples, VoiceDetector};
+use quayvox_audio::{Decoder, Encoder, EncoderConfig, FRAME_DURATION, FrameSamples, VoiceDetector};
 use quayvox_protocol::time::LocalTime;
 use quayvox_telephony::{
     Codec, PayloadFormat, RtpReceiver, RtpSender, SourceFilter, SrtpKey, SrtpSuite,
@@ -29,13 +29,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let mut detector = VoiceDetector::default();
     print_cost("detect voice", |index| _ = black_box(detector.process_frame(frames[index])));
-    for mode in [CodecMode::Silk, CodecMode::Celt] {
+    for (name, is_narrowband) in [("wideband", false), ("narrowband", true)] {
+        let config = EncoderConfig { is_narrowband, ..EncoderConfig::default() };
         let (mut encoder, mut decoder, mut payloads) =
-            (Encoder::new(mode.into())?, Decoder::new()?, vec![]);
-        print_cost(&format!("channel {mode:?} encode"), |index| {
+            (Encoder::new(config)?, Decoder::new()?, vec![]);
+        print_cost(&format!("channel {name} encode"), |index| {
             payloads.extend(encoder.encode_frame(frames[index]))
         });
-        print_cost(&format!("channel {mode:?} decode"), |index| {
+        print_cost(&format!("channel {name} decode"), |index| {
             _ = decoder.decode_frame(payloads[index].as_bytes(), &mut output)
         });
     }

@@ -86,6 +86,7 @@ struct ScheduledCall {
 impl ScheduledCall {
     fn run_due_work(&mut self, now: LocalTime) {
         while now - self.block_due_at > MAX_LAG {
+            self.call.skip_block();
             self.block_due_at += FRAME_DURATION;
         }
         if self.block_due_at <= now {

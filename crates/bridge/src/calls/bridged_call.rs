@@ -3,6 +3,7 @@
 use quayvox_audio::{Cue, CuePlayer, FRAME_SAMPLE_COUNT};
 use quayvox_headset::TalkMode;
 use quayvox_protocol::time::LocalTime;
+use quayvox_telephony::Codec;
 use quayvox_telephony::sip::{Call, CallState, Rejection};
 
 use super::talk_key::TalkKey;
@@ -41,6 +42,7 @@ impl BridgedCall {
         {
             self.call.answer();
         }
+        self.headset.set_narrowband(self.call.get_codec().is_some_and(Codec::is_narrowband));
         self.update_talk_button();
 
         let mut samples = [0.0; FRAME_SAMPLE_COUNT];
@@ -52,6 +54,10 @@ impl BridgedCall {
         self.call.read_samples(due_at, &mut samples);
         self.headset.capture_audio(&samples);
         self.headset.exchange_datagrams();
+    }
+
+    pub fn skip_block(&mut self) {
+        self.call.skip_samples(FRAME_SAMPLE_COUNT);
     }
 
     fn update_talk_button(&mut self) {

@@ -250,6 +250,10 @@ impl LineHeadset {
         has_talker && self.carries_speech()
     }
 
+    pub fn set_narrowband(&mut self, is_narrowband: bool) {
+        self.get_headset_mut().stack.engine.set_narrowband(is_narrowband);
+    }
+
     /// The default is push-to-talk.
     pub fn set_talk_mode(&mut self, mode: TalkMode) {
         let now = self.lines.clock.now();

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use quayvox_audio::{
-    CodecMode, Encoder, FRAME_SAMPLE_COUNT, FrameSamples, GainControl, IdleAttenuator, Payload,
-    VoiceDetector, apply_fade_in, apply_fade_out, clamp_sample, convert_samples_to_duration,
-    measure_rms,
+    CodecMode, Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, GainControl,
+    IdleAttenuator, Payload, VoiceDetector, apply_fade_in, apply_fade_out, clamp_sample,
+    convert_samples_to_duration, measure_rms,
 };
 use quayvox_protocol::datagram::SpeechLevel;
 use quayvox_protocol::time::LocalTime;
@@ -58,6 +58,7 @@ pub(super) struct Microphone {
     /// Exists only during a burst, so no audio of one burst reaches the next one's channel.
     encoder: Option<Encoder>,
     codec_mode: CodecMode,
+    pub is_narrowband: bool,
 }
 
 impl Microphone {
@@ -74,6 +75,7 @@ impl Microphone {
             idle_attenuator: IdleAttenuator::default(),
             encoder: None,
             codec_mode: CodecMode::default(),
+            is_narrowband: false,
         }
     }
 
@@ -175,7 +177,8 @@ impl Microphone {
         // Another mode shifts the audio by 4 ms, so it waits for a pause.
         if self.encoder.is_none() || mode != self.codec_mode && !frame.level.may_be_speech() {
             self.codec_mode = mode;
-            self.encoder = Encoder::new(mode.into()).ok();
+            let config = EncoderConfig { is_narrowband: self.is_narrowband, ..mode.into() };
+            self.encoder = Encoder::new(config).ok();
             apply_fade_in(samples);
         }
         let payload = self.encoder.as_mut().and_then(|encoder| encoder.encode_frame(samples).ok());

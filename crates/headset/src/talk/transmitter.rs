@@ -124,6 +124,10 @@ impl Transmitter {
         self.sender.echo_filter = Some(filter);
     }
 
+    pub fn set_narrowband(&mut self, is_narrowband: bool) {
+        self.sender.get_microphone().is_narrowband = is_narrowband;
+    }
+
     pub fn get_filter_delay(&self) -> Duration {
         self.sender.echo_filter.as_ref().map(|filter| filter.get_delay()).unwrap_or_default()
     }

@@ -42,6 +42,11 @@ impl Codec {
         }
     }
 
+    /// Returns whether it carries nothing above 4 kHz.
+    pub const fn is_narrowband(self) -> bool {
+        self.get_sample_rate() == 8_000
+    }
+
     /// Returns `None` for Opus, which is libopus.
     fn get_library_type(self) -> Option<CodecType> {
         match self {

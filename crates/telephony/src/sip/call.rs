@@ -209,6 +209,11 @@ impl Call {
             .write_samples(samples, |packet| drop(self.ports.rtp.send_packet(destination, packet)));
     }
 
+    /// Advances the RTP timestamp over samples that the thread was too late to send.
+    pub fn skip_samples(&mut self, sample_count: usize) {
+        self.stream.iter_mut().for_each(|stream| stream.sender.skip_samples(sample_count));
+    }
+
     /// Returns the next DTMF digit, from an RTP event or an INFO request.
     pub fn poll_digit(&mut self) -> Option<char> {
         self.signalled_digits.pop_front().or_else(|| self.stream.as_mut()?.receiver.poll_digit())

@@ -20,6 +20,16 @@ acknowledged stayed at its own site.
 - Only the headset on which the button was pressed adds a location. The user's other headset holds and offers the same alert, and would otherwise disclose its own. Relays send the location to no headset.
 - The console replaces a row when its data changes, and a replaced button loses a click. The position is therefore an element of its own.
 
+In the simulator, on seeds 7101 to 7103 of `limits/mass-emergency` with a position in each offer:
+
+| Case | On time, % | Siren, p99, ms |
+| --- | --- | --- |
+| 2,000 in 10 s | 99.998 | 11-12 |
+| 500 in 1 s, on access points of 30 | 99.965-99.999 | 8-10 |
+| 500 in 1 s at three sites, all of which escalate | 99.994-99.998 | 9-13 |
+
+None had a false alarm or a violation. The senders do not move there, and a slow line between sites was not measured.
+
 ## Escalation
 
 | Option | Result |

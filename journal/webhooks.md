@@ -25,8 +25,10 @@ and what its peers read, four times a second. A merge is a union.
 - **Order.** A receiver that sounds sirens must not get an evacuation's start after its end, so each subject is a queue; eight subjects run at once. One queue for each receiver would take 500 s for
   500 emergencies at 1 s each. An answer of 400 or 422 moves the event to the back, so that a receiver which rejects `emergency_raised` still gets the escalation.
 - **Backoff** is for each receiver, from 0.5 to 10 s, so a dead one gets six retries a minute from a node whatever its backlog. A new event is always tried at once.
+- **Which events.** A webhook gets what happens after its addition, for 24 hours. My first version judged that by the event's time alone, so a relay's wrong clock would have hidden an evacuation.
+  An ongoing emergency or evacuation, and the end of one that was posted, are now posted whatever their time.
 - **The secret** is stored, not derived from the CA's key, which a rotation replaces.
 
 ## Limits
 
-A cluster that is restored on new hosts has no receipts, and posts the last 24 hours' emergencies again, with the same ids. A node with no majority may post to a webhook whose removal it has missed.
+A cluster that is restored on new hosts has no receipts, so its webhooks start at the restore, and lose what was undelivered. A node with no majority may post to a webhook whose removal it has missed.

@@ -26,6 +26,12 @@ def generate_tone(frequency_hz, sample_count, start_index=0):
     return (32767 * TONE_AMPLITUDE * samples).astype("<i2").tobytes()
 
 
+def write_tone_file(path, frequency_hz, duration_s):
+    with wave.open(str(path), "wb") as file:
+        file.setparams((1, 2, SAMPLE_RATE, 0, "NONE", ""))
+        file.writeframes(generate_tone(frequency_hz, duration_s * SAMPLE_RATE))
+
+
 def create_tone_fifo(path, frequency_hz):
     """Creates a FIFO at `path`, whose first reader gets an endless WAV file."""
 

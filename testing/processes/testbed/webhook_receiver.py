@@ -14,7 +14,9 @@ from .timing import wait_until
 class WebhookReceiver:
     """Adds itself to `cluster`. It answers each request with `status`, after `delay_s`."""
 
-    def __init__(self, cluster, path="/events", status=204, delay_s=0.0, headers=()):
+    def __init__(
+        self, cluster, path="/events", status=204, delay_s=0.0, headers=(), tls_context=None
+    ):
         self.status, self.delay_s = status, delay_s
         self.attempts, self.accepted = [], []
         receiver = self
@@ -36,8 +38,11 @@ class WebhookReceiver:
                 pass
 
         server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        if tls_context:
+            server.socket = tls_context.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.url = f"http://127.0.0.1:{server.server_port}{path}"
+        scheme = "https" if tls_context else "http"
+        self.url = f"{scheme}://127.0.0.1:{server.server_port}{path}"
         webhook = cluster.get_json("webhook", "add", self.url)
         self.id, self.secret = webhook["id"], webhook["secret"]
 

@@ -85,6 +85,11 @@ pub(super) fn build_restored_state(
             *due_at_ms > request.time_ms && !restored.schedules.records.contains_key(id)
         })
         .collect();
+    // A restore must neither revive a removed receiver, nor post the backup's past events again.
+    merge.restored.webhooks = match is_new_cluster && current.webhooks.is_empty() {
+        true => merge.restored.webhooks.with_addition_time(request.time_ms),
+        false => current.webhooks.clone(),
+    };
     merge.keep_running_administration(is_new_cluster);
     Ok(merge.finish_state(request))
 }
@@ -230,10 +235,6 @@ impl<'a> BackupMerge<'a> {
     /// Follows `keep_running_records`. A restore must not repeat a schedule that has run.
     pub fn keep_running_administration(&mut self, is_new_cluster: bool) {
         let (current, restored) = (self.current, &mut self.restored);
-        // A restore must not revive a removed receiver.
-        if !is_new_cluster || !current.webhooks.is_empty() {
-            restored.webhooks = current.webhooks.clone();
-        }
         restored.administration_log.merge_records(&current.administration_log);
         restored.enrolments.revocation_count += 1;
         if !is_new_cluster {

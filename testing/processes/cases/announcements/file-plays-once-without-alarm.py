@@ -4,20 +4,13 @@ and another site's dispatcher are refused, and a mute stops it."""
 
 import json
 import time
-import wave
 from types import SimpleNamespace
 
 from testbed import run_scenario, wait_until
-from testbed.audio import SAMPLE_RATE, generate_tone
+from testbed.audio import write_tone_file
 
 TONE = SimpleNamespace(frequency_hz=1500)
 DURATION_S = 3
-
-
-def write_tone(path, duration_s):
-    with wave.open(str(path), "wb") as file:
-        file.setparams((1, 2, SAMPLE_RATE, 0, "NONE", ""))
-        file.writeframes(generate_tone(TONE.frequency_hz, duration_s * SAMPLE_RATE))
 
 
 def run_test(cluster, _is_control):
@@ -34,7 +27,7 @@ def run_test(cluster, _is_control):
     anna, carl = cluster.start_recorded_headsets("north", "Anna", "Carl")
     [bo] = cluster.start_recorded_headsets("south", "Bo")
     for name, duration_s in [("short", DURATION_S), ("long", 50), ("endless", 56)]:
-        write_tone(cluster.directory / f"{name}.wav", duration_s)
+        write_tone_file(cluster.directory / f"{name}.wav", TONE.frequency_hz, duration_s)
     token = cluster.get_json("token", "add", "desk", "--role=dispatcher", "--site=south")["token"]
     version, start = cluster.get_json("status")["version"], time.time()
     for arguments, expected in [

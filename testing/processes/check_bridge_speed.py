@@ -205,7 +205,7 @@ def run_benchmark(cluster: Cluster, _is_control: bool) -> str:
     *other_cores, bridge_core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, other_cores)
     extensions = {f"7{index:02}": 6 for index in range(50)} | {"800": 2, "801": 2}
-    settings = 'peers = [{ address = "127.3.1.0/24" }]\nmax_calls = 200'
+    settings = 'peers = [{ address = "127.3.1.0/24" }]'
     channels = [f"Channel {extension}" for extension in extensions]
     prefix = ["taskset", "--cpu-list", str(bridge_core)]
     start_telephone_cluster(cluster, settings, channels, command_prefix=prefix)

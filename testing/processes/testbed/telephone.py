@@ -3,6 +3,7 @@
 Each program binds a loopback address of the case's namespace, and is given IP addresses alone.
 """
 
+import ipaddress
 import itertools
 import json
 import re
@@ -77,25 +78,29 @@ def write_certificates(directory):
         subprocess.run(command, cwd=directory, check=True, capture_output=True)
 
 
-def start_telephone_cluster(cluster, settings, channels, control_count=1, command_prefix=()):
-    """Starts a cluster whose bridge has `settings` in `[bridge.sip]`. Paths in them are relative to
-    the bridge's directory, which has the files of `write_certificates`, and "password"."""
+def start_telephone_cluster(
+    cluster, settings, channels, control_count=1, bridge_count=1, command_prefix=()
+):
+    """Starts a cluster, and returns its first bridge. Each has `settings` in `[bridge.sip]`, and
+    the files of `write_certificates` and "password" in its directory."""
     cluster.declare_nodes(("north",) * control_count)
-    bridge = cluster.declare_node("bridge-1", "north")
+    bridges = [cluster.declare_node(f"bridge-{n + 1}", "north") for n in range(bridge_count)]
     cluster.launch_nodes()
-    bridge.kill_process()
     write_certificates(cluster.directory)
-    for name in ("ca.pem", "server.pem", "server.key"):
-        shutil.copy(cluster.directory / name, bridge.directory)
-    (bridge.directory / "password").write_text("secret\n")
-    with (bridge.directory / "node.toml").open("a") as file:
-        file.write(f'\n[bridge.sip]\nlisten = "{BRIDGE_HOST}:5060"\n{settings}')
-    bridge.command_prefix = list(command_prefix)
-    bridge.start_process()
+    for index, bridge in enumerate(bridges):
+        bridge.kill_process()
+        for name in ("ca.pem", "server.pem", "server.key"):
+            shutil.copy(cluster.directory / name, bridge.directory)
+        (bridge.directory / "password").write_text("secret\n")
+        with (bridge.directory / "node.toml").open("a") as file:
+            host = ipaddress.ip_address(BRIDGE_HOST) + index
+            file.write(f'\n[bridge.sip]\nlisten = "{host}:5060"\n{settings}')
+        bridge.command_prefix = list(command_prefix)
+        bridge.start_process()
     cluster.wait_for_readiness()
     for channel in channels:
         cluster.wait_for_changes(channel)
-    return bridge
+    return bridges[0]
 
 
 def add_line(cluster, extension, *options):

@@ -52,7 +52,7 @@ impl Default for SipConfig {
             tls: None,
             peers: Vec::new(),
             pbx: None,
-            max_calls: 100,
+            max_calls: 200,
             codecs: Codec::ALL.into(),
             srtp: SrtpPolicy::Optional,
             rtp_ports: None,

@@ -45,6 +45,7 @@ That alone was wrong after a move or a removal of the sender, because the former
 The first decision was to record no emergency, and to say so in the timeline. An export then had 12 s of silence with no hole, for the speech that an
 inquiry needs most. The derived channel is now recorded if any channel of its sender is, so the tap, the headsets' indicator and the export needed no change.
 Recording only for the crew's channel was rejected: a timeline lists the emergency on each of the sender's channels, and the others would need a hole.
+That still lost the emergencies of unrecorded crews, which are most crews, so the channel is now always recorded; see [roll-call.md](roll-call.md#recording).
 
 ## A removed sender
 

@@ -30,16 +30,14 @@ impl ChannelId {
 
 impl Snapshot {
     /// Returns the alert channel of `sender`, on which `sender` and the dispatchers among `members`
-    /// speak. It is recorded if any channel of `sender` is, and outlasts the removal of `sender`.
+    /// speak. It is always recorded, and outlasts the removal of `sender`.
     /// A snapshot that has it is fit only for forwarding, and no `User::channels` lists it.
     pub fn build_alert_channel(&self, sender: UserId, members: &BTreeSet<UserId>) -> Channel {
         let (id, user) = (ChannelId::from_alert_sender(sender), self.users.get(&sender));
         let name =
             format!("emergency of {}", user.map_or("a removed user", |user| &user.name)).into();
-        let recorded =
-            user.is_some_and(|user| self.iter_user_channels(user).any(|channel| channel.recorded));
         let mut slice =
-            ChannelSlice { id, name, priority: true, recorded, ..ChannelSlice::default() };
+            ChannelSlice { id, name, priority: true, recorded: true, ..ChannelSlice::default() };
         let mut listeners = imbl::OrdSet::new();
         for user in members.iter().filter_map(|member| self.users.get(member)) {
             listeners.insert(user.id);

@@ -7,7 +7,7 @@ use utoipa::{IntoParams, ToSchema};
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct TimelineQuery {
-    /// Its name then, or now.
+    /// Its name then, or now; or `evacuation of SITE`, or `emergency of USER`.
     #[serde(default)]
     pub channel: String,
     /// Replaces `channel`: a timeline's `channel_id`.
@@ -61,6 +61,7 @@ pub enum TimelineEventKind {
     Hole,
     RouteChange,
     Emergency,
+    Evacuation,
     Alarm,
     LinkDown,
     /// A kind that this client does not know.

@@ -20,6 +20,7 @@ export const EVENT_KINDS = {
   hole: ["Hole", "danger"],
   route_change: ["Route change", ""],
   emergency: ["Emergency", "danger"],
+  evacuation: ["Evacuation", "danger"],
   alarm: ["Alarm", "warning"],
   link_down: ["Link down", "warning"],
 };
@@ -45,7 +46,7 @@ export function createOverview(timeline, selectEvent) {
   timeline.events.forEach(({ burst, user }) => burst && user && getTrack(user));
   for (const event of timeline.events) {
     const { kind, time, until, user, text } = event;
-    const isOpen = !until && ["link_down", "emergency"].includes(kind);
+    const isOpen = !until && ["link_down", "emergency", "evacuation"].includes(kind);
     const [start, end] = [Date.parse(time), isOpen ? untilMs : Date.parse(until ?? time)].map(getShare);
     const mark = createElement("span", {
       className: `mark ${kind} ${EVENT_KINDS[kind]?.[1] ?? ""}`,

@@ -17,7 +17,7 @@ import { downloadFile } from "../downloads.js";
 import { createForm, createLineList, createNameField } from "../forms.js";
 import { createOverview, EVENT_KINDS, formatSecond } from "../incidents/overview.js";
 import { BYTES_PER_MS, RecordingPlayer } from "../incidents/player.js";
-import { store } from "../store.js";
+import { store, toSearchText } from "../store.js";
 
 /** @typedef {{user: string, played_frame_count: number | null, inaudible_frame_count: number, text: string}} Receipt */
 /** @typedef {{frame_count: number, has_audio: boolean, listeners: Receipt[]}} Burst */
@@ -25,10 +25,32 @@ import { store } from "../store.js";
 /** @typedef {{channel: string, channel_id: string, user?: string, from: string, until: string, events: TimelineEvent[], warnings: string[], damaged: boolean}} Timeline */
 
 const DEFAULT_DURATION_MS = 600_000;
+const MAX_DURATION_MS = 7_200_000;
 /** A listener who played less of a burst is highlighted. */
 const MIN_PLAYED_SHARE = 0.95;
 /** The receipts of more listeners are shown on request. */
 const MAX_INLINE_RECEIPT_COUNT = 4;
+
+/** @type {import("../api.js").Query | null} What the page shows when it next opens. */
+let requestedQuery = null;
+
+/**
+ * @param {string} channel
+ * @param {number} fromMs
+ * @param {number} untilMs It is brought forward to the longest interval.
+ */
+export function showRecording(channel, fromMs, untilMs) {
+  const times = [fromMs, Math.min(untilMs, fromMs + MAX_DURATION_MS)];
+  const [from, until] = times.map((time) => new Date(time).toISOString());
+  requestedQuery = { channel, from, until, utc_offset_s: getUtcOffsetS(fromMs) };
+  location.hash = "#incidents";
+}
+
+function* listChannels() {
+  yield* store.channels.values();
+  for (const name of Object.values(store.sites).map((site) => `evacuation of ${site}`))
+    yield { id: 0, name, searchText: toSearchText(name), site: null };
+}
 
 /** @param {Burst} burst */
 function createReceipts({ frame_count, listeners }) {
@@ -160,7 +182,7 @@ export function createIncidentPage(signal) {
     );
   }
   const nameFields = [
-    createNameField("Channel", "channel", () => store.channels.values()),
+    createNameField("Channel", "channel", listChannels),
     createNameField("Or person", "user", () => store.users.values()),
   ];
   const inputs = nameFields.flatMap((field) => [...field.querySelectorAll("input")]);
@@ -182,5 +204,7 @@ export function createIncidentPage(signal) {
     const [channel, user] = [values.channel.trim(), values.user.trim()];
     return showTimeline({ channel, user, from, until, utc_offset_s: getUtcOffsetS(fromMs) });
   });
+  if (requestedQuery) showTimeline(requestedQuery);
+  requestedQuery = null;
   return [createPanel("Incident timeline", form), result];
 }

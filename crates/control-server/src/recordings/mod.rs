@@ -7,6 +7,7 @@ mod connections;
 mod cutoffs;
 pub mod explanation;
 pub mod health;
+mod implicit_channels;
 pub mod narrator;
 pub mod pair_replay;
 pub mod person_timeline;

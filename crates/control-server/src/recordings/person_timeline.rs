@@ -173,9 +173,10 @@ impl PersonHistory {
             changes,
             is_incomplete: false,
         };
-        let mut previous = Routes::default();
+        let (mut previous, mut first_revision) = (Routes::default(), None);
         history.is_incomplete = !visit_snapshots(state, interval, |snapshot, transition| {
             let user = snapshot.users.get(&id);
+            first_revision = first_revision.or(user.map(|_| snapshot.revision));
             let routes = Routes::new(snapshot, user);
             if routes != previous {
                 history.records.extend(user.cloned());
@@ -188,7 +189,20 @@ impl PersonHistory {
                 previous = routes;
             }
         });
-        (!history.records.is_empty()).then_some(history)
+        let name = format!("emergency of {}", history.records.last()?.name).into();
+        let alerts =
+            crate::routes::alerts::collect_alerts(state, Some(to_timestamp(interval.start)));
+        if alerts
+            .iter()
+            .any(|alert| alert.user == id && alert.raised_at.as_millisecond() < interval.end)
+        {
+            // The person may be in no other channel.
+            let (channel, intervals) = (ChannelId::from_alert_sender(id), vec![interval.clone()]);
+            history
+                .memberships
+                .insert(channel, Membership { id: (first_revision?, channel), name, intervals });
+        }
+        Some(history)
     }
 
     fn update_memberships(&mut self, snapshot: &Snapshot, routes: &Routes, time_ms: i64) {
@@ -308,6 +322,7 @@ impl PersonHistory {
                     }
                     timeline.events.push(event);
                 }
+                Kind::Evacuation => timeline.events.push(event),
                 Kind::Hole if event.user.is_some() => timeline.events.push(event),
                 Kind::Hole => {
                     let end_ms = event.until.map_or(i64::MAX, |until| until.as_millisecond());

@@ -10,12 +10,13 @@ use quayvox_evidence::{
 };
 use quayvox_protocol::recording::Coverage;
 use quayvox_routing::{
-    Channel, ChannelId, EntityKind, Lineage, NameResolver, NodeId, Operation, Revision, Snapshot,
-    Topology, UserId,
+    Channel, ChannelId, EntityKind, Lineage, NameResolver, NodeId, Operation, Revision, SiteId,
+    Snapshot, Topology, UserId,
 };
 
 use super::Answers;
 use super::channel_selector::{ChannelSelector, select_dated_id};
+use super::implicit_channels::{ChannelReader, find_channel_id};
 use crate::state::NodeState;
 
 /// A relay that is in contact states a revision within this time after its request.
@@ -243,6 +244,17 @@ impl Epoch {
         self.channel.iter().flat_map(|channel| self.snapshot.iter_audience(channel)).collect()
     }
 
+    /// Returns the sites whose evacuations the channel's members hear: its own, or else their home sites.
+    pub fn collect_sites(&self) -> BTreeSet<SiteId> {
+        let Some(channel) = &self.channel else { return BTreeSet::new() };
+        let members = channel.listeners.iter().filter_map(|id| self.snapshot.users.get(id));
+        match channel.site {
+            _ if channel.id.get_alert_sender().is_some() => BTreeSet::new(),
+            Some(site) => BTreeSet::from([site]),
+            None => members.filter_map(|user| user.site).collect(),
+        }
+    }
+
     /// Returns whether a user in the audience has another name in `later`.
     fn has_renamed_user(&self, later: &Snapshot) -> bool {
         self.collect_audience().iter().any(|id| {
@@ -310,7 +322,7 @@ impl RouteHistory {
     ) -> Self {
         let name = NameResolver::new(&state.snapshot).resolve_name(EntityKind::Channel, name);
         let find_id = |snapshot: &Snapshot| {
-            Some((snapshot.revision.lineage, snapshot.find_channel(&name)?.id))
+            Some((snapshot.revision.lineage, find_channel_id(snapshot, &name)?))
         };
         let selector = ChannelSelector::Name(&name);
         let history = Self::follow_channel(
@@ -347,9 +359,10 @@ impl RouteHistory {
 
         let origins = collect_lineage_origins(state);
         let get_origin = |lineage| origins.get(&lineage).copied().unwrap_or(lineage);
+        let reader = ChannelReader::default();
         let mut find_channel = |snapshot: &Snapshot| {
             let named = match selector {
-                ChannelSelector::Name(name) => snapshot.find_channel(name),
+                ChannelSelector::Name(name) => find_channel_id(snapshot, name),
                 ChannelSelector::Ids(ids) => {
                     let (revision, id) = select_dated_id(ids, snapshot.revision);
                     followed = Some((revision.lineage, id));
@@ -360,10 +373,10 @@ impl RouteHistory {
             let id = followed.filter(|(other, _)| get_origin(*other) == lineage).map(|(_, id)| id);
             let origin = id.and_then(|id| channel_origins.get(&id));
             let other_ids = channel_origins.iter().filter(|(_, other)| Some(*other) == origin);
-            let mut ids = id.iter().chain(other_ids.map(|(id, _)| id));
-            let channel = named.or_else(|| ids.find_map(|id| snapshot.channels.get(id)))?;
+            let mut ids = named.iter().chain(&id).chain(other_ids.map(|(id, _)| id));
+            let channel = ids.find_map(|id| reader.read_channel(snapshot, *id))?;
             followed = Some((lineage, channel.id));
-            Some(channel.clone())
+            Some(channel)
         };
         let channel = find_channel(&snapshot);
         let mut is_incomplete = last_earlier.is_none() && channel.is_some();

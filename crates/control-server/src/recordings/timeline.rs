@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::tz::Offset;
 use quayvox_api::types::{Alert, BurstDetails, Timeline, TimelineEvent, TimelineEventKind as Kind};
 use quayvox_evidence::*;
+use quayvox_protocol::evacuation::Evacuation;
 use quayvox_protocol::recording::{AlarmRecord, EvidenceLevel, FRAME_MS, Query, Span};
 use quayvox_routing::{ChannelId, EntityKind, Role, Route, UserId, fold_name};
 
@@ -20,11 +21,14 @@ use crate::state::NodeState;
 const HOLE_DISTANCE: i64 = 25;
 const ESTIMATE_NOTE: &str = " The time is a restarted headset's estimate.";
 
-/// Selects the channel, those that were patched to it, and the emergencies of their members.
+/// Selects the channel, those that were patched to it, the emergencies of their members, and its
+/// sites' evacuations.
 pub fn build_query(history: &RouteHistory, interval: &Interval) -> Query {
     let users = BTreeSet::from_iter(history.iter_epochs().flat_map(Epoch::collect_audience));
     let mut channels =
         BTreeSet::from_iter(users.iter().map(|id| ChannelId::from_alert_sender(*id)));
+    let sites = history.iter_epochs().flat_map(Epoch::collect_sites);
+    channels.extend(sites.map(ChannelId::from_evacuated_site));
     for channel in history.iter_channels() {
         channels.extend(channel.patches.iter().map(|link| link.channel).chain([channel.id]));
     }
@@ -103,7 +107,9 @@ pub fn join_timelines(
             let key = (event.kind, event.time, &event.user);
             joined.events.iter().any(|listed| (listed.kind, listed.time, &listed.user) == key)
         };
-        next.events.retain(|event| event.kind != Kind::Emergency || !is_listed(event));
+        next.events.retain(|event| {
+            !matches!(event.kind, Kind::Emergency | Kind::Evacuation) || !is_listed(event)
+        });
         joined.events.extend(restore.filter(|_| !has_only_holes).into_iter().chain(next.events));
         joined.warnings.extend(next.warnings);
         (joined.until, joined.damaged) = (next.until, joined.damaged || next.damaged);
@@ -125,7 +131,9 @@ impl Incident {
         for burst in &mut bursts {
             // A burst outlasts the removal of its patch, and may be stored for another channel alone.
             let epochs = self.iter_reached_epochs(burst, burst.get_interval());
-            let recorded = epochs.filter(|epoch| self.history.is_incomplete || epoch.is_recorded());
+            let is_always_recorded =
+                self.history.is_incomplete || get_route(burst).channel.is_alert();
+            let recorded = epochs.filter(|epoch| is_always_recorded || epoch.is_recorded());
             let recorded = merge_intervals(recorded.map(|epoch| {
                 match epoch.interval.start == self.interval.start {
                     // The decoder needs the frames before the first that is exported.
@@ -154,7 +162,9 @@ impl Incident {
         // A restore keeps the ids of its backup.
         (route.lineage == epoch.snapshot.revision.lineage || self.history.is_incomplete)
             && (reached.any(|id| id == channel.id)
-                || sender.is_some_and(|sender| channel.listeners.contains(&sender)))
+                || sender.is_some_and(|sender| channel.listeners.contains(&sender))
+                || (route.channel.get_evacuated_site())
+                    .is_some_and(|site| epoch.collect_sites().contains(&site)))
     }
 
     /// Yields the epochs that overlap `interval`, and in which `burst` reached the channel.
@@ -213,6 +223,7 @@ impl Incident {
             events.extend(self.describe_route_changes());
             events.extend(bursts.iter().filter_map(|burst| self.describe_burst(burst, &narrator)));
             events.extend(self.describe_members(&narrator));
+            events.extend(self.describe_evacuations(&narrator));
         }
         events.sort_by_key(|event| event.time);
         let conflicts = Vec::from_iter(bursts.iter().filter(|burst| burst.has_conflict));
@@ -421,6 +432,12 @@ impl Incident {
         let origin =
             match (route.channel.get_alert_sender(), epoch.snapshot.channels.get(&route.channel)) {
                 (Some(sender), _) => format!(", in the emergency of {}", get_name(sender)),
+                _ if let Some(site) = route.channel.get_evacuated_site() => {
+                    format!(
+                        ", in the evacuation of {}",
+                        epoch.snapshot.topology.sites.get(&site)?.name
+                    )
+                }
                 (_, origin) if origin != epoch.channel.as_ref() => {
                     format!(", patched from {}", origin?.name)
                 }
@@ -544,6 +561,29 @@ impl Incident {
         }
         events.extend(cutoffs);
         events
+    }
+
+    fn describe_evacuations(&self, narrator: &Narrator) -> Vec<TimelineEvent> {
+        let epochs = self.history.epochs.iter();
+        let sites = BTreeSet::from_iter(epochs.flat_map(|epoch| {
+            let sites = epoch.collect_sites().into_iter();
+            sites
+                .filter_map(|site| Some(epoch.snapshot.topology.sites.get(&site)?.name.to_string()))
+        }));
+        let records = self.state.evacuations.iter_records();
+        let events =
+            records.filter(|record| sites.contains(&record.site_name)).filter_map(|record| {
+                let Evacuation { start, end, is_drill, .. } = &record.evacuation;
+                let times = start.time_ms..end.as_ref().map_or(i64::MAX, |end| end.time_ms);
+                intersect_intervals(&times, &self.interval)?;
+                let kind = if *is_drill { "evacuation drill" } else { "evacuation" };
+                let outcome = end.as_ref().map_or("is still active".into(), |end| {
+                    format!("{} ended at {}", end.name, narrator.format_time(end.time_ms))
+                });
+                let text = format!("Started an {kind} of {}, which {outcome}.", record.site_name);
+                Some(create_event(Kind::Evacuation, times, Some(start.name.clone()), text))
+            });
+        events.collect()
     }
 
     fn describe_alarm(&self, alarm: &AlarmRecord) -> String {

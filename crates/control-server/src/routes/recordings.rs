@@ -306,6 +306,9 @@ HttpError::new(ErrorCode::Refused, message)
     let histories = incidents.iter().map(|incident| &incident.history);
     let may_have_audio = histories.clone().any(|history| {
         history.is_incomplete || history.iter_channels().any(|channel| channel.recorded)
+    }) || block_in_place(|| {
+        let mut bursts = incidents.iter().flat_map(Incident::collect_bursts);
+        bursts.any(|burst| burst.has_audio)
     });
     let name =
         histories.flat_map(RouteHistory::iter_channels).last().map_or("", |channel| &channel.name);

@@ -88,11 +88,10 @@ impl AlertRoutes {
         let (mut channels, mut is_all_stale) = (previous.channels.clone(), false);
         for affected in changes {
             for id in &affected.channels {
-                let (old, new) = match routes.channels.get(id) {
-                    Some(channel) => (channels.insert(*id, channel.clone()), Some(channel)),
-                    None => (channels.remove(id), None),
+                match routes.channels.get(id) {
+                    Some(channel) => channels.insert(*id, channel.clone()),
+                    None => channels.remove(id),
                 };
-                is_all_stale |= old.zip(new).is_some_and(|(old, new)| old.recorded != new.recorded);
             }
             for id in &affected.users {
                 let entries = self.senders_by_recipient.range((*id, UserId(0))..);

@@ -37,7 +37,7 @@ pub struct Arguments {
     /// Give a new cluster a bridge, or N of them, which takes SIP calls from this machine
     #[arg(long, visible_alias = "bridges", value_name = "N", num_args = 0..=1, default_value_t = 0, default_missing_value = "1", value_parser = RangedU64ValueParser::<usize>::new().range(0..=16))]
     bridge: usize,
-    /// Add sample users and channels, and run simulated crews that talk
+    /// Add sample users and channels, and run simulated crews that talk and hold an evacuation drill
     #[cfg(feature = "testing")]
     #[arg(long)]
     demo: bool,

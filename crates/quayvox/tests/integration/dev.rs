@@ -77,6 +77,14 @@ fn demo_crews_come_online_again_after_a_resume() {
     let is_online =
         |cluster: &DevCluster| cluster.run_ctl_json(&["status"])["online_user_count"] == 72;
     wait_until("the crews are online", || is_online(&cluster));
+    wait_until("the drill's roll call has a named place for everyone at its site", || {
+        let status = cluster.run_ctl_json(&["evacuation", "status", "site-0"]);
+        let entries = ["confirmed", "unconfirmed"].map(|list| status[list].as_array().unwrap());
+        let places = Vec::from_iter(entries.into_iter().flatten().map(|entry| &entry["place"]));
+        status["evacuation"]["drill"] == true
+            && places.len() == 36
+            && places.iter().all(|place| place.as_str().is_some_and(|name| !name.contains(':')))
+    });
 
     cluster.supervisor.stop_with_signal(libc::SIGTERM);
     cluster.resume_cluster(&["--demo"]);

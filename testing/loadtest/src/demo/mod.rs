@@ -1,5 +1,6 @@
 //! Simulated crews that talk on a running cluster, and follow a dispatcher's moves and mutes.
 
+mod drill;
 mod page_link;
 
 use std::sync::Arc;
@@ -37,6 +38,7 @@ pub struct DemoCrews {
 
 impl DemoCrews {
     /// Adds the sample users and channels, unless an earlier start did, and connects the headsets.
+    /// The first site then has an evacuation drill.
     pub async fn start(cluster: &ClusterFile) -> anyhow::Result<Self> {
         let client = &Client::new(cluster.to_client_config())?;
         let mut snapshot = client.get_snapshot().await?;
@@ -47,12 +49,14 @@ impl DemoCrews {
         let nodes = adopt_topology(&mut population, &snapshot.topology);
         if population.users.iter().all(|user| snapshot.find_user(&user.name).is_none()) {
             create_population(client, &mut population).await?;
+            drill::create_site_plans(client, &snapshot.topology).await?;
             snapshot = client.get_snapshot().await?;
         }
 
         let build_agent = |index: usize| {
             let user = snapshot.find_user(&population.users[index].name)?.id;
-            Some(AgentConfig { user, ..AgentConfig::new(&scenario, &population, index) })
+            let bssid = Some(drill::build_bssid(population.users[index].site, index));
+            Some(AgentConfig { user, bssid, ..AgentConfig::new(&scenario, &population, index) })
         };
         let agents: Vec<_> = (0..population.online_count).filter_map(build_agent).collect();
         let user_indexes = agents.iter().map(|agent| agent.user_index).collect();
@@ -69,6 +73,13 @@ impl DemoCrews {
         let thread_cpus = vec![quayvox_node::process::get_affinity()?];
         let mut headsets = HeadsetPool::new(&environment, &snapshot.topology, specs, 1, 1)?;
         headsets.assign_shards(thread_cpus)?;
+        if let Some(site) = snapshot.topology.sites.values().next() {
+            let (config, site) = (cluster.to_client_config(), site.name.to_string());
+            std::thread::spawn(move || {
+                drill::run_drill(config, site)
+                    .inspect_err(|error| eprintln!("the demo's drill failed: {error:#}"))
+            });
+        }
         Ok(Self { headsets, user_indexes, next_burst_at: Instant::now() })
     }
 

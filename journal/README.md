@@ -154,3 +154,4 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Hidden talkers](hidden-talkers.md)
 - [Group-addressed speech for a muster (not built)](group-addressed-muster.md)
 - [Where the time and the airtime go in a shift change](shift-change-on-cells.md)
+- [Evacuations on the control nodes, and the roll call](roll-call.md)

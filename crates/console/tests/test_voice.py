@@ -277,6 +277,22 @@ def test_hears_and_answers_an_emergency(voice, sound, crew, native, other_native
     expect(voice.talk_button).to_contain_text(crew.channel)
 
 
+def test_addresses_everyone_in_an_evacuation(voice, cluster, sound, crew, native, other_native):
+    console = Console(voice.page)
+    console.open_page("Evacuation")
+    cluster.run_ctl("evacuation", "start", "site-0", "--drill")
+    try:
+        console.click_button("Address everyone")
+        expect(voice.talk_button).to_contain_text("evacuation of site-0")
+        with hold_talk_button(voice):
+            wait_until_heard(sound, NATIVE, BROWSER)
+            wait_until_heard(sound, OTHER_NATIVE, BROWSER)
+        voice.click_button("Hang up")
+        expect(voice.talk_button).to_contain_text(crew.channel)
+    finally:
+        cluster.run_ctl("evacuation", "end", "site-0")
+
+
 def test_makes_and_takes_a_private_call(voice, sound, account, crew, native, other_native):
     voice.click_button("Call…")
     Console(voice.page).submit_dialog(name=crew.listener)

@@ -70,6 +70,10 @@ pub struct RollCallEntry {
     pub last_seen: Option<Timestamp>,
     /// The name of the last known access point, or `access point BSSID`.
     pub place: Option<String>,
+    /// The device's last coordinates during the evacuation.
+    pub position: Option<super::Position>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub position_at: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -87,7 +91,7 @@ pub struct EvacuationStatus {
 }
 
 /// The first message has each entry, and a later one those that have changed. An entry that is online
-/// has no `last_seen`.
+/// has no `last_seen`, and each `age_ms` is 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RollCallMessage {
     pub evacuation: Option<Evacuation>,

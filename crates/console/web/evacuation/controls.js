@@ -4,6 +4,7 @@ import { canChangeSite, postJson } from "../api.js";
 import { createButton, createElement, createRow, formatCount, formatTime } from "../dom.js";
 import { showDialog } from "../forms.js";
 import { createValueRow } from "../live_list.js";
+import { createAddressButton } from "../voice/panel.js";
 import { getEvacuationTitle, isSafe } from "./roll_call_stream.js";
 
 /** @typedef {import("./roll_call_stream.js").Evacuation} Evacuation */
@@ -72,6 +73,7 @@ export function createEvacuationControls(site, getRollCall) {
         (!active || active.drill) &&
           createButton(`Evacuate ${site}`, () => showStartDialog(site, false), "evacuate"),
         !active && createButton("Start a drill", () => showStartDialog(site, true)),
+        active && createAddressButton(site),
         active && createButton("All clear", () => showEndDialog(active, countMissing(active))),
       ),
   ]);

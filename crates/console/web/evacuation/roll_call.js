@@ -16,8 +16,9 @@ import {
 import { downloadFile } from "../downloads.js";
 import { showDialog } from "../forms.js";
 import { createValueRow, LiveTable } from "../live_list.js";
+import { showRecording } from "../pages/incidents.js";
 import { releaseLayout } from "../pointer.js";
-import { foldCase, toSearchText } from "../store.js";
+import { foldCase, store, toSearchText } from "../store.js";
 import { describeEvacuation } from "./controls.js";
 import { getEvacuationTitle, isSafe } from "./roll_call_stream.js";
 
@@ -170,7 +171,20 @@ export function createRollCallPanel(site, getRollCall, signal) {
     const query = { site, id: getRollCall().evacuation?.id, time_zone: TIME_ZONE };
     return downloadFile(appendQuery("/v1/evacuations/status.csv", query), `roll call ${site}.csv`);
   }
-  const actions = [createButton("Print", () => print()), createButton("Export CSV", exportRollCall)];
+  function openRecording() {
+    const { started_at = "", ended_at } = getRollCall().evacuation ?? {};
+    showRecording(
+      `evacuation of ${site}`,
+      Date.parse(started_at),
+      ended_at ? Date.parse(ended_at) : Date.now(),
+    );
+  }
+  const hasRecorder = store.status?.nodes.some(({ role }) => role === "recorder");
+  const actions = [
+    createButton("Print", () => print()),
+    createButton("Export CSV", exportRollCall),
+    hasRecorder && createButton("Recording", openRecording),
+  ];
   const content = createElement(
     "div",
     "stack",

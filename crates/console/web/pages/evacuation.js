@@ -77,10 +77,12 @@ function createSitePanels(site, siteSelect, signal) {
     );
     historySelect.hidden = historySelect.length <= 2;
   }
+  const columns = createElement("div", "evacuation-columns", rollCallPanel.element, placePanel.element);
   let activeId = findActiveEvacuation(site)?.id;
   function renderControls() {
     const active = findActiveEvacuation(site);
     controls.renderItem(active);
+    columns.classList.toggle("active", !!active);
     // An old roll call must not pass for that of a new evacuation.
     if (active && active.id !== activeId && historySelect.value) {
       historySelect.value = "";
@@ -107,7 +109,7 @@ function createSitePanels(site, siteSelect, signal) {
   placePanel.element.append(poller.notice);
   return [
     createPanel("Evacuation", createRow(siteSelect, historySelect), controls.element),
-    createElement("div", "evacuation-columns", rollCallPanel.element, placePanel.element),
+    columns,
     ...(preparation ? [preparation.element] : []),
   ];
 }

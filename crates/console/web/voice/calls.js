@@ -28,6 +28,10 @@ export function showCallDialog() {
 export const listAlertsOf = (name) =>
   store.alerts.filter((alert) => (store.users.get(alert.user)?.name ?? alert.user_name) === name);
 
+/** @type {(channel: import("./client.js").ChannelStatus) => string | undefined} */
+export const findEvacuatedSite = ({ name }) =>
+  store.evacuations.find(({ site }) => name === `evacuation of ${site}`)?.site;
+
 /**
  * @param {import("./client.js").HeadsetStatus} status
  * @returns {Conversation[]}
@@ -52,6 +56,15 @@ export function listConversations({ channels, call, emergencies }) {
           : `answer-emergency ${emergency_of}`,
       },
     }));
+  for (const channel of channels) {
+    const site = findEvacuatedSite(channel);
+    if (!site) continue;
+    const [label, command] = channel.is_selected
+      ? ["Hang up", "hang-up"]
+      : ["Address", `address-evacuation ${site}`];
+    const actions = channel.can_speak ? { [label]: command } : {};
+    conversations.push({ key: channel.name, text: `Evacuation: ${site}`, className: "danger", actions });
+  }
   if (!call) return conversations;
   const { user, state, has_talk_button } = call;
   const text = { calling: `Calling ${user}`, ringing: `Call from ${user}`, active: `Call with ${user}` }[

@@ -5,7 +5,7 @@ import { trackChange } from "../changes.js";
 import { createButton, createElement, setText } from "../dom.js";
 import { showDialog } from "../forms.js";
 import { LiveList } from "../live_list.js";
-import { createConversationRow, listConversations } from "./calls.js";
+import { createConversationRow, findEvacuatedSite, listConversations } from "./calls.js";
 import { sendCommand, subscribeToVoice, voice } from "./client.js";
 import { cancelSelection, requestSelection } from "./selection.js";
 
@@ -102,7 +102,9 @@ export function createChannelList(signal) {
   subscribeToVoice(() => {
     const [status, previousCount] = [voice.client?.status, conversations.element.childElementCount];
     conversations.renderItems(status ? listConversations(status) : []);
-    channels.renderItems(status?.channels.filter(({ emergency_of }) => !emergency_of) ?? []);
+    channels.renderItems(
+      status?.channels.filter((channel) => !channel.emergency_of && !findEvacuatedSite(channel)) ?? [],
+    );
     if (conversations.element.childElementCount > previousCount) element.scrollTo(0, 0);
   }, signal);
   return element;

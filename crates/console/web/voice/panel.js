@@ -4,7 +4,7 @@ import { takeLinkParameter } from "../api.js";
 import { createButton, createElement, setText } from "../dom.js";
 import { store } from "../store.js";
 import { createAlarmBanner, startVoiceAlarm } from "./alarm.js";
-import { listAlertsOf, showCallDialog } from "./calls.js";
+import { findEvacuatedSite, listAlertsOf, showCallDialog } from "./calls.js";
 import { createChannelList, showListenDialog } from "./channels.js";
 import {
   adoptMovedState,
@@ -16,7 +16,7 @@ import {
   subscribeToVoice,
   voice,
 } from "./client.js";
-import { isSelectionPending, requestAnswer } from "./selection.js";
+import { isSelectionPending, requestAnswer, requestSelection } from "./selection.js";
 import { getSettings, loadSettings, updateSettings } from "./settings.js";
 import {
   attachTalkButton,
@@ -221,4 +221,16 @@ export function createAnswerButton(userName) {
     requestAnswer(userName);
   }
   return !explainUnavailability() && createButton("Answer", answerEmergency, "link");
+}
+
+/**
+ * Returns a button that gives the talk button to the evacuation of `site`, and also turns voice on.
+ * @param {string} site
+ */
+export function createAddressButton(site) {
+  function addressEvacuation() {
+    if (!voice.isOn) setVoiceEnabled(true);
+    requestSelection(`address-evacuation ${site}`, (channel) => findEvacuatedSite(channel) === site);
+  }
+  return !explainUnavailability() && createButton("Address everyone", addressEvacuation);
 }

@@ -2,11 +2,11 @@
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use quayvox_api::types::EvacuationStatus;
+use quayvox_api::types::{EvacuationStatus, Position};
 
 use crate::analysis::audit_format::escape_formula;
 
-const HEADER: [&str; 13] = [
+const HEADER: [&str; 15] = [
     "name",
     "number",
     "kind",
@@ -16,6 +16,8 @@ const HEADER: [&str; 13] = [
     "marked_by",
     "last_seen",
     "place",
+    "position",
+    "position_at",
     "site",
     "evacuation",
     "started_at",
@@ -52,9 +54,18 @@ pub fn write_csv(status: &EvacuationStatus, zone: Option<TimeZone>) -> csv::Resu
                 format_text(&entry.marked_by),
                 format_time(entry.last_seen),
                 format_text(&entry.place),
+                entry.position.as_ref().map(format_position).unwrap_or_default(),
+                format_time(entry.position_at),
             ];
             writer.write_record(fields.iter().chain(&shared_fields))?;
         }
     }
     Ok(writer.into_inner().map_err(csv::IntoInnerError::into_error)?)
+}
+
+/// Hemispheres replace the signs, with which a spreadsheet would see a formula.
+fn format_position(Position { latitude, longitude, .. }: &Position) -> String {
+    let north_south = if *latitude < 0.0 { 'S' } else { 'N' };
+    let east_west = if *longitude < 0.0 { 'W' } else { 'E' };
+    format!("{:.5}{north_south} {:.5}{east_west}", latitude.abs(), longitude.abs())
 }

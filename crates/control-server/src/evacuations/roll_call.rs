@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use quayvox_api::types::{Evacuation, EvacuationStatus, RollCallEntry, RollCallState};
+use quayvox_api::types::{Evacuation, EvacuationStatus, Position, RollCallEntry, RollCallState};
 use quayvox_control::{EvacuationRecord, RollCallRow};
 use quayvox_protocol::access::format_bssid;
 use quayvox_protocol::evacuation::{EvacuationId, RollCallProgress};
@@ -94,23 +94,22 @@ impl<'a> Incident<'a> {
         // Later, a restore may have given the id to somebody else.
         let user = state.snapshot.users.get(&id).filter(|_| self.is_active());
         let live_rows = rows.iter().filter(|row| self.is_active() && row.entry.subject != 0);
-        let mut online = false;
+        let (mut online, time_ms) = (false, state.clock.get_time().as_millisecond());
         for row in live_rows {
             let (subject, headset) = (UserId(row.entry.subject), HeadsetId(row.entry.headset));
             online |= state.soft.iter_sessions(subject).any(|session| session.headset == headset);
             let Some(contact) = state.evidence.find_last_contact(subject, headset) else {
                 continue;
             };
-            let silence_ms = (state.evidence.get_capture_time() - contact.time).as_millis() as i64;
-            let seen_at_ms = (state.clock.get_time().as_millisecond() - silence_ms) / 1000 * 1000;
-            if contact.site == site && seen_at_ms + 1000 >= merged.seen_at_ms {
-                let sighting = state.soft.sightings.find_sighting(subject);
-                let is_newer = |time_ms| time_ms >= merged.seen_at_ms || merged.bssid.is_none();
-                let sighting = sighting.filter(|sighting| {
-                    sighting.site == site && is_newer(sighting.time.as_millisecond())
-                });
-                merged.bssid = sighting.and_then(|sighting| sighting.bssid).or(merged.bssid);
-            }
+            let silence = contact.measure_max_silence(state.evidence.get_capture_time());
+            // Whole seconds, so that two clocks' rounding does not change the entry at each read.
+            let seen_at_ms = (time_ms - silence.as_millis() as i64) / 1000 * 1000;
+            let sighting = state.soft.sightings.find_sighting(subject).filter(|sighting| {
+                sighting.site == site
+                    && (merged.bssid.is_none()
+                        || sighting.time.as_millisecond() >= merged.seen_at_ms)
+            });
+            merged.bssid = sighting.and_then(|sighting| sighting.bssid).or(merged.bssid);
             merged.seen_at_ms = merged.seen_at_ms.max(seen_at_ms);
         }
         let named = rows.iter().find(|row| !row.name.is_empty());
@@ -140,6 +139,11 @@ impl<'a> Incident<'a> {
             online,
             last_seen: convert_time(merged.seen_at_ms),
             place: merged.bssid.map(describe_place),
+            position: merged.position.map(|position| {
+                let age_ms = time_ms - merged.position_at_ms;
+                Position { age_ms: age_ms.max(0) as u64, ..position.into() }
+            }),
+            position_at: merged.position.and(convert_time(merged.position_at_ms)),
             marked_by: merged.marked_by,
         }
     }

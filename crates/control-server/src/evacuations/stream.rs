@@ -32,6 +32,7 @@ impl Subscription {
         let (mut current, mut entries) = (HashMap::with_capacity(previous.len()), Vec::new());
         for mut entry in incident.iter().flat_map(|incident| incident.collect_entries(state)) {
             entry.last_seen.take_if(|_| entry.online);
+            entry.position.iter_mut().for_each(|position| position.age_ms = 0);
             if previous.remove(&entry.user).as_ref() != Some(&entry) {
                 entries.push(entry.clone());
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use imbl::OrdMap;
-use quayvox_protocol::access::SESSION_TIMEOUT;
+use quayvox_protocol::access::{PRESENCE_TIMEOUT, SESSION_TIMEOUT};
 use quayvox_protocol::distribution::{RelayToControl, STATUS_TIMEOUT, SessionReport};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{HeadsetId, NodeId, Revision, Role, SiteId, Snapshot, Topology, UserId};
@@ -72,6 +72,13 @@ pub struct LastContact {
     pub time: LocalTime,
     pub relay: NodeId,
     pub site: SiteId,
+}
+
+impl LastContact {
+    /// Returns an upper bound, because a relay reports a silence only after `PRESENCE_TIMEOUT`.
+    pub fn measure_max_silence(&self, now: LocalTime) -> Duration {
+        now - self.time + PRESENCE_TIMEOUT
+    }
 }
 
 #[derive(Clone, Default)]

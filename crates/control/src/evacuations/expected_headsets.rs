@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayvox_protocol::evacuation::RollCallEntry;
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{SiteId, UserId, UserKind};
+use quayvox_routing::{SiteId, UserId};
 
 use crate::{Control, EvacuationRecord};
 
@@ -27,10 +27,10 @@ pub(super) fn collect_unlisted(
     let unlisted = (evidence.iter_running_headsets(site))
         .filter(|(subject, headset)| !listed.contains(&(subject.0, headset.0)));
     let entries = unlisted.filter_map(|(subject, headset)| {
-        let silence = now - evidence.find_last_contact(subject, headset)?.time;
+        let silence = evidence.find_last_contact(subject, headset)?.measure_max_silence(now);
         let wearer = snapshot.get_acting_user(subject);
         let is_expected = snapshot.is_enrolled(subject, headset)
-            && snapshot.users.get(&subject)?.kind != UserKind::Browser
+            && snapshot.users.get(&subject)?.is_on_roll_calls()
             && (silence <= MAX_SILENCE
                 || wearer != subject
                 || evidence.iter_possible_headsets(subject).any(|other| other == headset));

@@ -1,5 +1,6 @@
 //! `EvacuationRecorder` on one node of a control group, and the state that it commits.
 
+use quayvox_protocol::access::PRESENCE_TIMEOUT;
 use quayvox_protocol::distribution::*;
 use quayvox_protocol::evacuation::*;
 use quayvox_protocol::signing::{Signer, SimulatedKeyring};
@@ -223,7 +224,7 @@ fn a_headset_that_fell_silent_is_listed_and_one_that_powered_off_is_not() {
     for is_powered_off in [false, true] {
         let mut fixture = Fixture::start(1);
         fixture.report_session(true, true);
-        let seen_at_ms = fixture.get_time_ms();
+        let seen_at_ms = fixture.get_time_ms() - PRESENCE_TIMEOUT.as_millis() as i64;
         fixture.report_session(!is_powered_off, false);
         fixture.advance_ms(1000);
         fixture.submit_request(EvacuationRequest::Start { id: fixture.id, is_drill: false });

@@ -206,9 +206,15 @@ fn format_roll_call(status: &EvacuationStatus) -> String {
             false => format_optional(entry.last_seen.map(format_time)),
         };
         let state = entry.state.get_label().into();
-        [format!("{}{suffix}", entry.name), state, last_seen, format_optional(entry.place.as_ref())]
+        [
+            format!("{}{suffix}", entry.name),
+            state,
+            last_seen,
+            format_optional(entry.place.as_ref()),
+            format_optional(entry.position.map(super::alerts::format_position)),
+        ]
     });
-    let table = format_table(["NAME", "STATE", "LAST SEEN", "PLACE"], rows);
+    let table = format_table(["NAME", "STATE", "LAST SEEN", "PLACE", "POSITION"], rows);
     let table = status.evacuation.as_ref().map(|_| format!("\n{table}"));
     format_summary(status) + &table.unwrap_or_default()
 }

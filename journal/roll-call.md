@@ -1,0 +1,52 @@
+# Evacuations on the control nodes, and the roll call
+
+[evacuation.md](evacuation.md) has the protocol, the relays and the headsets.
+
+## Problem
+
+An evacuation must start with no majority, and still be audited. Its roll call must never say that nobody is missing only because nobody reported.
+
+## Orders
+
+A control node checks the account's right, signs the order, and sends it to its relays. The API answers once a relay's disk or the log has it.
+
+| Option for an order that nobody confirms | Result |
+| --- | --- |
+| Keep offering it, as an acknowledgement of an alert is | An isolated node would start an evacuation when its network returns, hours after the caller gave up and used another node. Not built |
+| **Drop it after 3 s, and refuse it on a node that hears nobody** | Kept. The caller has an error after 1.5 s, and `ctl` tries the next node |
+
+The id is a hash of the actor and the request's key, so each node derives the same one. A retry on another node starts no second evacuation, and a late one finds the all-clear.
+An all-clear from the console names what its dialog showed, so it cannot end a real evacuation that began during the drill.
+
+Two sides of a partition can each start one. They are one incident: records of one kind that are both active, or that one order ended. Overlapping times were the first idea,
+but two nodes' clocks would then let a confirmation of the previous evacuation count in the next.
+
+## Who is listed
+
+| Source | Covers | Misses |
+| --- | --- | --- |
+| The site's staff | | Lists everyone who is off shift, and no visitor. Not built |
+| The relays' sessions | Whoever is connected, and survives a control node's restart | A device whose session has expired, and every device of a relay that is down or cut off |
+| **Those, and the control node's own evidence of running headsets** | Both gaps | A device that fell silent before this node started |
+
+Without the third row, the console on the far side of a cut showed an empty roll call. A silent personal headset counts for 2 hours. That is a judgement: a person in a hold may be silent
+for long, but each worker who leaves without a power-off is listed for as long. A sign-in on a pooled device is evidence of a shift, so it has no limit.
+
+A control node learns of a silence 1.2 s late. The first version used that time, and so showed a dead headset as seen after the evacuation's start. It now subtracts the timeout, and the relay's exact time wins the merge.
+
+Rows hold names, since a user can be removed and a restore reassigns ids. A mark is one more row, so it travels and merges as a confirmation does. The cost is that it cannot be undone.
+A restore keeps the running evacuations, and takes only ended ones from its backup: an active one there may have ended since, and relays offer it again if it has not.
+
+## Uploads
+
+The message and the plan are in the replicated state, so every control node has them during a cut, and backups do. That limits their size, because a backup must fit into one request of 60 MiB.
+A large raster is therefore reduced on the server. It is decoded whole, because a check of the header accepts a truncated file. An SVG is not sanitized: the console shows it from a `data:` URL
+in an `<img>`, and the API serves it as a sandboxed attachment.
+
+Audio uses symphonia, with libopus for the voice notes and browser recordings that it cannot decode itself. A WAV file from a pipe declares no length, and ends with the same error as a truncated one;
+the first version refused both.
+
+## Recording
+
+Emergency and evacuation channels are always recorded. No snapshot has them, so the timeline derives them as relays do, and follows them by id like any channel. Their speech is also in
+the export of each crew that heard it. The alternative, a timeline only for the implicit channel, would have left an inquiry into a crew with silence where its members heard a warning.

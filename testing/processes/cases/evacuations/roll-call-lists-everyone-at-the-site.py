@@ -1,0 +1,62 @@
+"""A roll call lists a visitor, a muted worker, a vacant device, a pooled device's holder and a
+headset that fell silent. It omits whoever is off shift or at another site."""
+
+import csv
+
+from testbed import require, run_scenario
+from testbed.roll_call import check_states, list_audit_verbs
+
+
+def run_test(cluster, _):
+    cluster.start_cluster(("north", "south", "south"), {"north": 2, "south": 2})
+    cluster.add_crew("Gang", "north", "Anna", "=Silent", "Off", "Absent", "Away")
+    cluster.add_crew("Yard", "south", "Visitor")
+    cluster.run_ctl("mute", "Anna")
+    cluster.add_user("Holder", options=["--site", "north", "--badge", "4711"])
+    names = ["Anna", "=Silent", "Off", "Visitor"]
+    anna, silent, off, visitor = cluster.start_recorded_headsets("north", *names, talk_mode="off")
+    [away] = cluster.start_recorded_headsets("south", "Away", talk_mode="off")
+    vacant, held = (
+        cluster.create_pooled_headset(label, talk_mode="off").start_process()
+        for label in ["Rack 1", "Rack 2"]
+    )
+    held.sign_in("4711")
+    require(lambda: cluster.get_json("status")["online_user_count"] == 6, "all are online")
+    off.stop_process()
+    silent.kill_process()
+    require(lambda: cluster.get_json("status")["online_user_count"] == 4, "two are offline")
+
+    if not cluster.get_json("evacuation", "start", "north", "--drill")["active"]:
+        return "the start's answer is not active"
+    for headset in [anna, visitor, vacant, held]:
+        headset.require_event("evacuation_started")
+    held.run_command("position -33.9 18.4")
+    held.run_command("confirm-evacuation")
+    expected = dict.fromkeys(["Anna", "Visitor", "Rack 1"], "played")
+    expected |= {"Holder": "confirmed", "=Silent": "not_reached"}
+    if failure := check_states(cluster, "north", expected, "after one confirmation"):
+        return failure
+    entry = cluster.get_json("evacuation", "status", "north")["unconfirmed"][0]
+    if entry["name"] != "=Silent" or entry["online"] or not entry["last_seen"]:
+        return f"the first unconfirmed entry is {entry}"
+
+    cluster.run_ctl("evacuation", "mark-safe", "north", "=silent")
+    cluster.run_ctl("evacuation", "end", "north")
+    visitor.require_event("evacuation_ended")
+    cluster.run_ctl("user", "remove", "Visitor", "--confirm")
+    expected["=Silent"] = "marked_safe"
+    if failure := check_states(cluster, "north", expected, "after the end and a removal"):
+        return failure
+    cluster.run_ctl("evacuation", "status", "north", "--output", "roll-call.csv")
+    with (cluster.directory / "roll-call.csv").open(encoding="utf-8-sig") as file:
+        exported = {row["name"]: row["position"] for row in csv.DictReader(file)}
+    names = ["Anna", "Rack 1", "Visitor", "'=Silent", "Holder"]
+    if list(exported) != names or exported["Holder"] != "33.90000S 18.40000E":
+        return f"the CSV file lists {exported}"
+    if away.find_events("evacuation_started"):
+        return "a headset at another site sounded the evacuation"
+    verbs = [("token:admin", verb) for verb in ["start", "mark", "end"]]
+    require(lambda: list_audit_verbs(cluster) == verbs, "the orders are audited")
+
+
+run_scenario(run_test)

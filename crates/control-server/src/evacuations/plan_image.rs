@@ -87,7 +87,21 @@ fn check_svg(file: &[u8]) -> Result<(), PlanImageError> {
     }
 }
 
+/// Returns whether a JPEG file lacks its end marker, in which case the decoder fills the rest with grey.
+fn is_truncated_jpeg(file: &[u8]) -> bool {
+    const END_OF_IMAGE: [u8; 2] = [0xff, 0xd9];
+    // Application segments may hold a thumbnail, with an end marker of its own.
+    let mut rest = file.get(2..).unwrap_or_default();
+    while let [0xff, 0xe0..=0xef, high, low, ..] = *rest {
+        rest = rest.get(2 + usize::from(u16::from_be_bytes([high, low]))..).unwrap_or_default();
+    }
+    !rest.windows(2).any(|marker| marker == END_OF_IMAGE)
+}
+
 fn prepare_raster(file: Bytes, format: ImageFormat) -> Result<PlanImage, PlanImageError> {
+    if format == ImageFormat::Jpeg && is_truncated_jpeg(&file) {
+        return Err(PlanImageError::Damaged("it has no end marker".into()));
+    }
     let mut decoder = ImageReader::with_format(Cursor::new(&file), format).into_decoder()?;
     let mut limits = Limits::default();
     limits.max_alloc = Some(MAX_DECODED_SIZE);
@@ -162,7 +176,7 @@ mod tests {
     fn rejects_truncated_and_foreign_files() {
         let truncated = [ImageFormat::Png, ImageFormat::Jpeg, ImageFormat::WebP].map(|format| {
             let file = encode_image(build_gradient(), format);
-            file.slice(..file.len() / 2)
+            file.slice(..file.len() * 9 / 10)
         });
         let svg = Bytes::from("<svg xmlns='http://www.w3.org/2000/svg'><g></g>");
         for (index, file) in truncated.into_iter().chain([svg]).enumerate() {

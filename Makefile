@@ -7,7 +7,7 @@ QUAYVOX := target/release/quayvox
 PYTHON := .venv/bin/python
 ACCEPTANCE_TARGETS := $(addprefix acceptance-,scenarios limits faults wifi audio bridge console browser recording sweeps years)
 
-.PHONY: $(ACCEPTANCE_TARGETS) build voice-module c-library aarch64 demo test check lint acceptance bench package build-packages test-packages
+.PHONY: $(ACCEPTANCE_TARGETS) build voice-module c-library aarch64 demo test check lint acceptance bench package check-package build-packages test-packages
 .NOTPARALLEL:
 
 # These embed browser voice. `demo` needs no WebAssembly toolchain, and uses one that is installed.
@@ -75,6 +75,7 @@ acceptance-audio: .venv/acceptance.installed
 		$(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-g722)
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_intelligibility.py
 	QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_outage_speech.py
+	for language in en da; do QUAYVOX=$(QUAYVOX) $(PYTHON) tools/measure_announcements.py $$language || exit; done
 
 # Needs root, for network namespaces.
 acceptance-bridge:
@@ -104,6 +105,11 @@ package: build
 	@tools/install-packages.sh dpkg-dev help2man lintian python3
 	packaging/build-deb.sh $(QUAYVOX) output
 	lintian --fail-on error,warning output/quayvox_*.deb
+
+# Boots the package on an emulated device.
+check-package: package .venv/test.installed
+	@tools/install-packages.sh alsa-utils cpio kmod qemu-system-x86 systemd
+	QUAYVOX=$(QUAYVOX) $(PYTHON) testing/processes/check_headset_service.py output/quayvox_*.deb
 
 # Needs root, for network namespaces.
 bench: build

@@ -5,12 +5,10 @@ It must take a free card at its own period, share a busy one, and count each vol
 It needs root, qemu-system-x86, alsa-utils, kmod and cpio. QUAYVOX names the program."""
 
 import json
-import shutil
-from pathlib import Path
 
 from testbed import run_scenario, run_shell
+from testbed.emulated_device import run_guest, unpack_kernel
 
-GUEST_ROOT = Path(__file__).resolve().parents[2] / "target/guest-root"
 INIT_SCRIPT = """#!/busybox sh
 /busybox mkdir /bin /new; /busybox --install -s /bin
 for module in /modules/*; do insmod $module; done
@@ -51,47 +49,15 @@ STEPS = [
 ]
 
 
-def unpack_kernel():
-    """Returns the kernel's version."""
-    if not (GUEST_ROOT / "complete").exists():
-        GUEST_ROOT.mkdir(parents=True, exist_ok=True)
-        run_shell(f"""cd {GUEST_ROOT}
-            kernel=$(apt-cache depends linux-image-amd64 | awk '/Depends: linux-/ {{print $2}}')
-            apt-get -qq download $kernel busybox-static
-            for package in *.deb; do dpkg -x $package .; rm $package; done
-            [ -d lib ] || ln -s usr/lib lib
-            depmod -b . $(ls lib/modules); touch complete""")
-    return next((GUEST_ROOT / "lib/modules").iterdir()).name
-
-
-def build_initramfs(directory, version):
-    (directory / "image/modules").mkdir(parents=True)
-    (directory / "image/init").write_text(INIT_SCRIPT)
-    shutil.copy(next(GUEST_ROOT.glob("**/bin/busybox")), directory / "image")
-    modules = "virtio_pci 9pnet_virtio 9p snd-hda-codec-generic snd-hda-intel"
-    run_shell(f"""cd {directory}/image; chmod +x init; index=100
-        for path in $(modprobe -d {GUEST_ROOT} -S {version} --show-depends -a {modules} |
-                awk '$1 == "insmod" && !seen[$2]++ {{print $2}}'); do
-            index=$((index + 1)); cp $path modules/$index.ko
-        done
-        find . | cpio -o -H newc --quiet > ../initramfs""")
-
-
 def run_test(cluster, _):
     cluster.start_cluster(channels=["Yard"])
     cluster.add_member("Anna", "Yard")
     cluster.kill_processes()
     directory = cluster.directory
-    build_initramfs(directory, KERNEL_VERSION)
     commands = "".join(f"{command}; report_state\n" for command, _, _ in STEPS)
     (directory / "guest.sh").write_text(GUEST_FUNCTIONS + commands)
-    run_shell(f"""cd {directory}; strip -o quayvox {cluster.binary}
-        timeout 600 qemu-system-x86_64 -accel tcg -cpu max -m 1024 -display none -nic none \\
-            -no-reboot -kernel {GUEST_ROOT}/boot/vmlinuz-{KERNEL_VERSION} -initrd initramfs \\
-            -append 'mitigations=off no_timer_check panic=1' -audiodev none,id=sound \\
-            -device intel-hda -device hda-duplex,audiodev=sound \\
-            -virtfs local,path=/usr,mount_tag=usr,security_model=none,readonly=on,multidevs=remap \\
-            -virtfs local,path=.,mount_tag=share,security_model=none </dev/null""")
+    run_shell(f"strip -o {directory}/quayvox {cluster.binary}")
+    run_guest(directory, KERNEL_VERSION, INIT_SCRIPT)
     log = (directory / "guest.log").read_text()
     rows = [line.split(" ", 3) for line in log.splitlines() if line.startswith("state period")]
     states = [(int(row[2]), json.loads(row[3])["is_earpiece_lost"]) for row in rows if row[3:]]

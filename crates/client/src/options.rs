@@ -46,6 +46,10 @@ pub struct Options {
     /// or `--no-cues`]
     #[arg(long, value_name = "en|da|off")]
     pub(crate) announcements: Option<LanguageOption>,
+    /// Program that replaces flite and espeak-ng. It gets `en` or `da` as its argument and the text on
+    /// standard input, and writes a 16-bit mono WAV file to standard output within 5 s
+    #[arg(long, value_name = "PROGRAM")]
+    pub(crate) synthesizer: Option<String>,
     /// Leave the microphone's level unchanged, also while it is idle and someone else speaks
     #[arg(long)]
     pub(crate) no_gain_control: bool,

@@ -23,8 +23,8 @@ use crate::sound::RateConverter;
 
 const WORDS_PER_MINUTE: &str = "150";
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// Over `Phrase::MAX_SAMPLE_COUNT` at espeak-ng's 22.05 kHz.
-const MAX_OUTPUT_SIZE: usize = 1 << 20;
+/// Over `Phrase::MAX_SAMPLE_COUNT` at 48 kHz.
+const MAX_OUTPUT_SIZE: usize = 2 << 20;
 
 pub struct Synthesizer {
     /// The latest announcement of each topic, which bounds the backlog.
@@ -33,8 +33,9 @@ pub struct Synthesizer {
 }
 
 impl Synthesizer {
-    /// Its thread sends each result as `Input::Phrase`, and ends when this value is dropped.
-    pub fn spawn(context: Context) -> std::io::Result<Self> {
+    /// Its thread sends each result as `Input::Phrase`, and ends when this value is dropped. `program`
+    /// is the value of `--synthesizer`.
+    pub fn spawn(program: Option<String>, context: Context) -> std::io::Result<Self> {
         let (wake_ups, receiver) = crossbeam_channel::bounded(1);
         let synthesizer = Self { pending: Arc::default(), wake_ups };
         let pending = synthesizer.pending.clone();
@@ -42,7 +43,11 @@ impl Synthesizer {
         std::thread::Builder::new().name("synthesizer".into()).spawn(move || {
             let mut has_failed = false;
             for (_, next) in receiver.iter().flat_map(|()| std::iter::from_fn(&take_next)) {
-                let result = synthesize_phrase(next.language, &next.text);
+                let result = match &program {
+                    Some(program) => run_program(program, &[next.language.get_code()], &next.text)
+                        .context("--synthesizer"),
+                    None => synthesize_phrase(next.language, &next.text),
+                };
                 match (std::mem::replace(&mut has_failed, result.is_err()), result) {
                     (_, Ok(phrase)) => context.send_input(Input::Phrase(next.id, phrase)),
                     (false, Err(error)) => context.publish_notice(Notice::Log {
@@ -94,6 +99,12 @@ fn run_program(program: &str, arguments: &[&str], input: &str) -> Result<Phrase>
     child.wait()?;
     let output = output?;
     let mut reader = hound::WavReader::new(&output[..]).context("it wrote no WAV audio")?;
+    let hound::WavSpec { channels, bits_per_sample, .. } = reader.spec();
+    ensure!(
+        (channels, bits_per_sample) == (1, 16),
+        "its audio must be 16-bit mono, got {:?}",
+        reader.spec()
+    );
     let mut converter = RateConverter::new(reader.spec().sample_rate, SAMPLE_RATE)?;
     // The header of a streamed file overstates its length.
     let samples = reader.samples::<i16>().map_while(Result::ok);

@@ -25,6 +25,7 @@ const EVENT_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Topic {
+    Evacuation,
     Countdown,
     Link,
     LostMembers,
@@ -155,6 +156,14 @@ impl Announcer {
                 self.say_channel();
                 (Topic::Holder, format_event(Template::SignedIn, user))
             }
+            Notice::EvacuationStarted { is_drill, .. } => {
+                let text = language.describe_evacuation(*is_drill).into();
+                (Topic::Evacuation, Content::Text(text, Validity::Permanent))
+            }
+            Notice::EvacuationEnded { ended_by: Some(_), .. } if !engine.is_evacuating() => {
+                (Topic::Evacuation, create_event(language.describe_all_clear()))
+            }
+            Notice::EvacuationEnded { .. } => (Topic::Evacuation, Content::Nothing),
             Notice::SignedOut => (Topic::Holder, Content::Nothing),
             _ => return,
         };

@@ -50,6 +50,10 @@ pub(super) enum Template {
 }
 
 impl Language {
+    pub fn get_code(self) -> &'static str {
+        self.select_text(["en", "da"])
+    }
+
     fn select_text(self, [english, danish]: [&'static str; 2]) -> &'static str {
         match self {
             Self::English => english,
@@ -115,6 +119,15 @@ impl Language {
             Cue::SignedOut => ["No one is signed in.", "Ingen er logget ind."],
             _ => return None,
         }))
+    }
+
+    /// The words fit in the second between two repetitions of an evacuation's tone.
+    pub(super) fn describe_evacuation(self, is_drill: bool) -> &'static str {
+        self.select_text(if is_drill { ["Drill.", "Øvelse."] } else { ["Evacuate.", "Evakuer."] })
+    }
+
+    pub(super) fn describe_all_clear(self) -> &'static str {
+        self.select_text(["All clear.", "Faren er ovre."])
     }
 
     pub(super) fn describe_failure(self, is_call: bool) -> &'static str {

@@ -104,7 +104,7 @@ impl EngineLoop {
             !matches!(options.output, Endpoint::Device(_));
         Ok(Self {
             core,
-            synthesizer: Synthesizer::spawn(context.clone())?,
+            synthesizer: Synthesizer::spawn(options.synthesizer.clone(), context.clone())?,
             responder: Responder::new(context.clone()),
             context: context.clone(),
             inputs,

@@ -4,7 +4,8 @@ use std::f32::consts::TAU;
 
 use quayvox_audio::{Phrase, measure_peak};
 use quayvox_headset::{Cue, TalkMode};
-use quayvox_routing::Operation;
+use quayvox_routing::operation::UpdateUser;
+use quayvox_routing::{Operation, SiteId};
 
 use crate::testbed::*;
 
@@ -92,6 +93,22 @@ fn an_announcement_changes_no_sample_of_an_alarm_and_plays_between_its_repetitio
         let testbed = assert_sound_is_unchanged("crane", raise_alarm, |_| {});
         assert!(testbed.clients[LISTENER].find_cue_times(cue).len() > 2, "{cue:?}");
     }
+}
+
+#[test]
+fn an_announcement_changes_no_sample_of_an_evacuation() {
+    let start_evacuation = |testbed: &mut Testbed| {
+        let update =
+            UpdateUser { user: "user-0".into(), dispatcher: Some(true), ..Default::default() };
+        testbed.apply_change([update.into()]);
+        testbed.advance_millis(200);
+        testbed.clients[TALKER].engine.start_evacuation(testbed.now, SiteId(0), false).unwrap();
+    };
+    let end_evacuation = |testbed: &mut Testbed| {
+        assert!(testbed.clients[LISTENER].engine.is_evacuating());
+        testbed.clients[TALKER].engine.end_evacuation(testbed.now, SiteId(0)).unwrap();
+    };
+    assert_sound_is_unchanged("crew", start_evacuation, end_evacuation);
 }
 
 #[test]

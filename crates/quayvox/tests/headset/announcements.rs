@@ -11,14 +11,17 @@ fn wait_for_words(headset: &mut HeadsetProcess, text: &str) {
     headset.wait_for_event(json!({"event": "announcement", "text": text}));
 }
 
+fn write_script(path: &Path, script: &str) {
+    fs::write(path, format!("#!/bin/sh\nPATH=/usr/bin:/bin\n{script}\n")).unwrap();
+    fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+}
+
 /// Starts a headset whose `espeak-ng` is the shell script `script`, or is missing.
 fn start_with_synthesizer(credentials: &Path, script: Option<&str>) -> HeadsetProcess {
     let directory = credentials.with_extension("bin");
     fs::create_dir(&directory).unwrap();
     if let Some(script) = script {
-        let path = directory.join("espeak-ng");
-        fs::write(&path, format!("#!/bin/sh\nPATH=/usr/bin:/bin\n{script}\n")).unwrap();
-        fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+        write_script(&directory.join("espeak-ng"), script);
     }
     HeadsetProcess::spawn(
         HeadsetProcess::create_command(credentials, "none", "").env("PATH", directory),
@@ -66,6 +69,10 @@ fn says_its_channel_and_who_calls_is_lost_or_needs_help_even_with_no_control_nod
     wait_for_words(&mut ben, "Nødkald fra Anna.");
     ben.send_command("acknowledge-emergency");
     wait_for_words(&mut anna, "Emergency acknowledged by Ben.");
+    ben.send_command("start-drill");
+    wait_for_words(&mut anna, "Drill.");
+    ben.send_command("end-evacuation");
+    wait_for_words(&mut anna, "All clear.");
     drop(ben);
     wait_for_words(&mut anna, "Lost contact with Ben.");
     assert_eq!(anna.count_events(json!({"event": "log"})), 0);
@@ -110,4 +117,19 @@ fn a_missing_hung_or_faulty_synthesizer_costs_only_the_words() {
         headset.send_command("acknowledge\nquit");
         headset.wait_for_event(json!({"event": "stopped"}));
     }
+}
+
+#[test]
+fn an_operators_synthesizer_gets_the_language_and_the_text_and_is_heard() {
+    let (cluster, [anna]) = start_crew(1, ["anna"]);
+    let [program, audio] = ["speak", "words.wav"].map(|name| cluster.get_path(name));
+    write_wav(&audio, 48_000, generate_tone(3000).take(5 * 48_000));
+    write_script(
+        &program,
+        &format!(r#"[ "$1 $(cat)" = "da Kanal crew." ] && cat {}"#, audio.display()),
+    );
+    let options = format!("--announcements da --synthesizer {}", program.display());
+    let mut headset = HeadsetProcess::start(&anna, "none", &options);
+    headset.send_command("say-channel");
+    headset.wait_for_tone(3000, 0.7);
 }

@@ -161,7 +161,7 @@ fn the_example_signs_in_on_a_pooled_device_and_calls() {
 }
 
 #[test]
-fn the_example_enrols_by_its_label_and_supplies_an_announcement() {
+fn the_example_enrols_by_its_label_supplies_an_announcement_and_reports_its_position() {
     let (cluster, _) = start_cluster();
     let issued = cluster.run_ctl_json(&["device", "enrol-rack", "--count", "1"]);
     let (path, token) = (cluster.get_path("unit.json"), issued["token"].as_str().unwrap());
@@ -173,6 +173,13 @@ fn the_example_enrols_by_its_label_and_supplies_an_announcement() {
         let samples = bytes.as_chunks().0.iter().copied().map(f32::from_ne_bytes);
         contains_tone(&Vec::from_iter(samples), 500.0)
     });
+    intercom.send_command("emergency");
+    let alert = wait_for_value("the alert has a position", || {
+        let alerts = cluster.run_ctl_json(&["alert", "list"]);
+        alerts.get(0).filter(|alert| alert["position"].is_object()).cloned()
+    });
+    assert_eq!(alert["user_name"], "Cab 3");
+    assert!((alert["position"]["latitude"].as_f64().unwrap() - 56.1496).abs() < 1e-5);
 }
 
 #[test]

@@ -46,3 +46,12 @@ the badge to the new view was 8.8 ms (median), 11.8 ms (p99) and 36 ms (maximum)
 ## Restore
 
 Restoring a backup's holders would give a worker the routes of whoever held the device last night. A restore keeps the running holders and badges, as it does headsets.
+
+## Assignment without a badge
+
+`device assign` is the sign-in's own operation, made public. The device already took a holder whom none of its requests explains as an operator's choice. Two things were missing:
+
+- The check of a dispatcher's sites covered the user, but took the device for a side effect.
+- A badge that timed out before its commit still counted as unresolved, so the next assignment left the device locked. Such a request never applies, and now counts as refused.
+
+After a commit whose reply was lost, the device still cannot tell who signed it in, and stays locked until the next badge or assignment. The list shows that.

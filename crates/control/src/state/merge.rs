@@ -106,6 +106,12 @@ fn check_holders_and_patches(
         if let Some(device) = user.filter(|user| user.kind == UserKind::Device) {
             check_version((EntityKind::User, &device.name), device.holding_changed_at)?;
         }
+        // It would end both holdings.
+        if let Operation::SignIn(sign_in) = operation {
+            for party in user.into_iter().chain(snapshot.find_user(&sign_in.device)) {
+                check_version((EntityKind::User, &party.name), party.holding_changed_at)?;
+            }
+        }
         if matches!(operation, Operation::AddPatch(_) | Operation::RemovePatch(_)) {
             let names = fold_channel_names(operation);
             for channel in names.iter().filter_map(|name| snapshot.find_channel(name)) {

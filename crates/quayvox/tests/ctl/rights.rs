@@ -202,6 +202,7 @@ fn a_dispatcher_assigns_and_enrols_only_the_devices_of_their_sites() {
     cluster.expect_failure("device enrol-rack --count 0", 1, "count must be in");
     cluster.run_line(&format!("device assign A1 007 --token {token}"));
     cluster.expect_failure(&format!("device assign A1 Anna --base-version {seen}"), 1, "A1");
+    cluster.expect_failure(&format!("device assign B1 Cy --base-version {seen}"), 1, "Cy");
     assert_eq!(cluster.run_line("device list --search A1")[0]["holder"], "Cy");
 
     cluster.run_line(&format!("device enrol-rack --count 5 --site site-0 --token {token}"));

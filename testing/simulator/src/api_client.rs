@@ -51,6 +51,10 @@ impl ApiClient {
                 );
                 self.send_attempts(now, network);
             }
+            // Any node takes it, with or without a majority.
+            HostEvent::OrderEvacuation(order) => (0..self.control_count).for_each(|index| {
+                ApiPacket::Evacuation(*order).send(now, self.id, HostId(index), network)
+            }),
             HostEvent::Timer if self.timer.take_if_due(now) => {
                 self.expire_calls(now);
                 self.preferred_node

@@ -99,6 +99,7 @@ impl HeadsetHost {
             HeadsetCommand::StartBurst { .. }
             | HeadsetCommand::CancelBurst
             | HeadsetCommand::RaiseEmergency
+            | HeadsetCommand::OrderEvacuation { .. }
             | HeadsetCommand::AnswerEmergencies { .. }
             | HeadsetCommand::FailDevice { .. } => {}
             HeadsetCommand::PowerOff => self.process = None,

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayvox_harness::network::{Direction, Endpoint, WiredNetwork, WirelessNetwork};
-use quayvox_harness::scheduler::{ChangeOutcome, ChangeRequest, HeadsetCommand, NodeCommand};
+use quayvox_harness::scheduler::{
+    ChangeOutcome, ChangeRequest, EvacuationOrder, HeadsetCommand, NodeCommand,
+};
 use quayvox_harness::{HarnessTime, TimerQueue};
 
 use crate::transport::Segment;
@@ -37,6 +39,7 @@ pub enum ApiPacket {
     Ready,
     Request { call_id: u64, request: Arc<ChangeRequest> },
     Response { call_id: u64, outcome: ChangeOutcome },
+    Evacuation(EvacuationOrder),
 }
 
 impl ApiPacket {
@@ -96,6 +99,7 @@ pub enum HostEvent {
     Headset(Box<HeadsetCommand>),
     Node(NodeCommand),
     Submit(Arc<ChangeRequest>),
+    OrderEvacuation(Box<EvacuationOrder>),
 }
 
 pub struct Network {

@@ -82,6 +82,7 @@ impl Simulation {
             .find_leader()
             .map(|(_, leader)| FinalState::from_snapshot(leader.get_snapshot()));
         let leader = self.cluster.find_leader();
+        history.logged_evacuations = leader.map(|(_, leader)| leader.collect_logged_evacuations());
         history.closed_alerts =
             leader.map(|(_, leader)| leader.collect_closed_alerts()).unwrap_or_default();
         (history.resources.wireless, history.extra) = (self.usage.wireless, self.usage.figures);
@@ -111,6 +112,9 @@ impl Simulation {
             Action::SubmitChange(request) => {
                 (cluster.get_api_client_id(request.site), HostEvent::Submit(request.into()))
             }
+            Action::OrderEvacuation(order) => {
+                (cluster.get_api_client_id(order.site), HostEvent::OrderEvacuation(order.into()))
+            }
             global_action => return self.perform_global_action(time, global_action),
         };
         cluster.schedule_event(time, host, event);
@@ -133,7 +137,10 @@ impl Simulation {
                 self.time_step = self.cluster.compute_time_step();
             }
             Action::Finish => self.is_finished = true,
-            Action::Headset { .. } | Action::Node { .. } | Action::SubmitChange(_) => {}
+            Action::Headset { .. }
+            | Action::Node { .. }
+            | Action::SubmitChange(_)
+            | Action::OrderEvacuation(_) => {}
         }
     }
 }

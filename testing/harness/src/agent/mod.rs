@@ -6,6 +6,7 @@ mod config;
 mod devices;
 mod earpiece;
 mod emergencies;
+mod evacuations;
 mod microphone;
 mod recorder;
 #[cfg(test)]
@@ -20,6 +21,7 @@ pub use config::AgentConfig;
 use devices::Devices;
 use earpiece::Earpiece;
 use emergencies::EmergencyActions;
+use evacuations::EvacuationActions;
 use microphone::Microphone;
 pub(crate) use recorder::Recorder;
 
@@ -37,6 +39,7 @@ pub struct Agent {
     earpiece: Earpiece,
     devices: Devices,
     emergencies: EmergencyActions,
+    evacuations: EvacuationActions,
     recorder: Recorder,
     alarms: AlarmRecorder,
     /// The engine's latest write, which survives a restart.
@@ -62,6 +65,7 @@ impl Agent {
             earpiece: Earpiece::new(&config),
             devices: Devices::new(),
             emergencies: EmergencyActions::default(),
+            evacuations: EvacuationActions::new(config.seed, config.station.headset_index),
             alarms: AlarmRecorder::default(),
             stored_bytes: None,
             topology: None,
@@ -141,11 +145,13 @@ impl Agent {
                     Microphone::new(self.drift_ppm, self.config.device_delays.microphone);
                 self.earpiece.stop_ticks();
                 self.emergencies.handle_power_off();
+                self.evacuations.handle_power_off(now, &mut self.recorder.record.evacuations);
             }
             HeadsetCommand::PowerOn => {
                 if let Some(interval) = record.power_offs.last_mut() {
                     interval.end = now;
                 }
+                self.evacuations.handle_power_on(now);
                 self.clock = DriftingClock::new(self.drift_ppm, &mut self.rng);
             }
             HeadsetCommand::FailDevice { device, until } => {
@@ -156,6 +162,9 @@ impl Agent {
             HeadsetCommand::RaiseEmergency => self.emergencies.queue_press(now),
             HeadsetCommand::AnswerEmergencies { sender, from } => {
                 self.emergencies.set_response_time(sender, from)
+            }
+            HeadsetCommand::OrderEvacuation { is_start } => {
+                self.evacuations.set_expectation(now, is_start)
             }
             HeadsetCommand::Roam { until } => {
                 record.has_cellular = self.config.station.has_cellular;
@@ -172,6 +181,7 @@ impl Agent {
             .get_deadline()
             .min(self.earpiece.get_deadline())
             .min(self.emergencies.get_deadline())
+            .min(self.evacuations.get_deadline())
             .min(self.devices.deadline);
         (deadline < HarnessTime::NEVER).then_some(deadline)
     }
@@ -199,6 +209,12 @@ impl Agent {
                     self.clock.to_local(now),
                     headset,
                     &mut record.emergencies,
+                );
+            } else if deadline == self.evacuations.get_deadline() {
+                self.evacuations.run_action(
+                    self.clock.to_local(now),
+                    headset,
+                    &mut record.evacuations,
                 );
             } else if deadline == self.microphone.get_deadline() {
                 self.microphone.capture_frame(self.clock, &self.devices, headset, record);
@@ -234,6 +250,7 @@ impl Agent {
             } else if let quayvox_headset::Event::TopologyChanged(topology) = &event {
                 self.topology = Some(topology.clone());
             }
+            self.evacuations.handle_event(time, &event, &mut self.recorder.record.evacuations);
             self.alarms.record_event(time, &event);
             self.recorder.record_event(time, self.input_at - time, self.clock, event);
         }

@@ -55,6 +55,9 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         violation_examples: totals.violations.get_examples(),
         changes: summarize_changes(index),
         emergency_ms: compute_quantiles(iter_emergency_delays(index)),
+        evacuation_ms: compute_quantiles(super::checkers::evacuations::iter_evacuation_delays(
+            index,
+        )),
         emergency_voice_percent: EmergencyVoicePercent {
             crew: totals.emergency_voice[0].compute_percent(),
             dispatcher: totals.emergency_voice[1].compute_percent(),

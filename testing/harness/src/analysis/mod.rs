@@ -42,6 +42,7 @@ pub fn analyze(history: &History) -> Report {
     checkers::durability::check_durability(history, &index.model, &mut totals.violations);
     checkers::alerts::check_alerts(history, &mut totals.violations);
     checkers::escalation::check_escalations(history, &mut totals.violations);
+    checkers::evacuations::check_evacuations(&index, &mut totals.violations);
     checkers::effect::check_effects(history, &index.model, &mut totals.violations);
     checkers::talk_channel::check_talk_channels(history, &index.model, &mut totals.violations);
     checkers::recording::check_recording(history, &index.model, &mut totals.violations);

@@ -42,6 +42,8 @@ pub struct HeadsetRecord {
     pub contacts: Vec<Contact>,
     #[serde(default)]
     pub emergencies: super::EmergencyRecord,
+    #[serde(default)]
+    pub evacuations: super::EvacuationRecord,
     pub tone_windows: Vec<ToneWindow>,
     pub timers: TimerStats,
     /// The mixer's output at 48 kHz, if this listener was chosen for a WAV file.

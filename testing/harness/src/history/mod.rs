@@ -1,6 +1,7 @@
 //! The record of a run: what clients sent, were told, applied and played. See `docs/history.md`.
 
 mod emergencies;
+mod evacuations;
 mod files;
 mod headset;
 mod merge;
@@ -15,6 +16,7 @@ use quayvox_routing::{ChannelId, Revision, Snapshot, UserId};
 use serde::{Deserialize, Serialize};
 
 pub use emergencies::{AlertEvent, EmergencyRecord};
+pub use evacuations::{EvacuationRecord, LoggedEvacuation, OrderedEvacuation, Sounding};
 pub use files::{FORMAT_VERSION, HistoryError};
 pub use headset::{
     AlarmKind, AlarmRecord, BurstRecord, CaptureRun, Contact, DeviceFailure, DeviceKind,
@@ -40,6 +42,8 @@ pub struct History {
     pub finished_at: HarnessTime,
     pub changes: Vec<ChangeRecord>,
     pub events: Vec<EventRecord>,
+    #[serde(default)]
+    pub evacuations: Vec<OrderedEvacuation>,
     /// The index of each node that restarted after a reboot, or with a changed disk.
     #[serde(default)]
     pub rebooted_nodes: Vec<usize>,
@@ -61,6 +65,9 @@ pub struct History {
     /// The ids of the emergencies whose acknowledgement the audit log has, at the same read.
     #[serde(default)]
     pub closed_alerts: Vec<String>,
+    /// At the same read; `None` if the executor could not read them.
+    #[serde(default)]
+    pub logged_evacuations: Option<Vec<LoggedEvacuation>>,
     /// What the recorders hold at the end. Only the simulator reads them.
     #[serde(default)]
     pub recording: Option<RecordingRecord>,
@@ -103,6 +110,8 @@ impl History {
             effects: Vec::new(),
             final_state: None,
             closed_alerts: Vec::new(),
+            evacuations: Vec::new(),
+            logged_evacuations: None,
             recording: None,
             resources: Resources::default(),
             timers: TimerStats::default(),

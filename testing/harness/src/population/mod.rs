@@ -136,11 +136,15 @@ impl Population {
             EventAction::RaiseEmergencies(presses) => Some(presses.count),
             _ => None,
         };
-        if let Some(count) = scenario.expand_events().into_iter().filter_map(count_presses).max() {
-            if config.emergency_voice {
-                population.emergency_talker_share =
-                    (count as f64 / config.online_users as f64).min(1.0);
-            }
+        if let Some(count) = scenario.expand_events().into_iter().filter_map(count_presses).max()
+            && config.emergency_voice
+        {
+            population.emergency_talker_share =
+                (count as f64 / config.online_users as f64).min(1.0);
+        }
+        if scenario.expand_events().iter().any(|event| {
+            matches!(event.action, EventAction::RaiseEmergencies(_) | EventAction::Evacuate { .. })
+        }) {
             let online_users = &mut population.users[..config.online_users];
             let sites = online_users.chunk_by_mut(|user, next| user.site == next.site);
             sites.for_each(|users| users[0].dispatcher = true);

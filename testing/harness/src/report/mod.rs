@@ -45,6 +45,8 @@ pub struct Report {
     /// From the press of an emergency button until the siren of the site's dispatcher.
     pub emergency_ms: Option<Quantiles>,
     pub emergency_voice_percent: EmergencyVoicePercent,
+    /// From the order to evacuate until each device at the site sounds it.
+    pub evacuation_ms: Option<Quantiles>,
     pub election_count: usize,
     /// From a node's restart until it had caught up, or until the end of the run.
     pub node_recovery_ms: Option<Quantiles>,
@@ -154,6 +156,8 @@ pub enum ViolationKind {
     Liveness,
     /// An emergency was lost, ended with no acknowledgement, outlived one, or is not on record.
     Alert,
+    /// A device missed an evacuation, sounded one that was not its own, or the roll call is wrong.
+    Evacuation,
 }
 
 /// Why a pair was not on time; the first that applies.

@@ -101,6 +101,7 @@ impl Report {
             ("Mute, from request", format_quantiles(changes.all_mute_ms)),
             ("Refusal", format_quantiles(changes.refusal_ms)),
             ("Emergency", format_quantiles(self.emergency_ms)),
+            ("Evacuation", format_quantiles(self.evacuation_ms)),
             (
                 "Emergency voice",
                 format_figures(

@@ -18,7 +18,9 @@ use quayvox_headset::RepairConfig;
 use serde::{Deserialize, Serialize};
 
 pub use devices::{DeviceDelays, SlowDevices};
-pub use event::{ControlTarget, DiskMode, Event, EventAction, NodeRole, PeerClass, UserEvent};
+pub use event::{
+    ControlTarget, DiskMode, EvacuationOrigin, Event, EventAction, NodeRole, PeerClass, UserEvent,
+};
 pub use generator::{RandomFaults, generate_small_scenario};
 pub use network::{
     AccessCategory, AccessPointConfig, CellularConfig, LinkConfig, LinkKind, LinkOverride,

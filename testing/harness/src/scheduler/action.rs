@@ -31,6 +31,8 @@ pub enum Action {
     },
     /// Submit the change, and call `ScenarioScheduler::handle_change_result` once, within 5 s.
     SubmitChange(ChangeRequest),
+    /// Send the order to the API, and ignore the result. The scheduler repeats it.
+    OrderEvacuation(EvacuationOrder),
     SetNetwork(Arc<NetworkConditions>),
 }
 
@@ -53,6 +55,9 @@ pub enum HeadsetCommand {
     RaiseEmergency,
     /// The wearer acknowledges each alert of `sender` that sounds at `from` or later.
     AnswerEmergencies { sender: quayvox_routing::UserId, from: HarnessTime },
+    /// The wearer starts or ends the evacuation of the site, and repeats that until it takes effect.
+    /// With `None`, the wearer gives no further order.
+    OrderEvacuation { is_start: Option<bool> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +93,13 @@ pub struct ChangeRequest {
     /// The site from which the change is submitted.
     pub site: usize,
     pub change: Change,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct EvacuationOrder {
+    pub site: usize,
+    /// Identifies a start among the run's; `None` ends each evacuation of the site.
+    pub start_key: Option<u64>,
 }
 
 /// The executor's latest knowledge of the nodes.

@@ -3,6 +3,7 @@
 mod action;
 mod changes;
 mod cluster_monitor;
+mod evacuations;
 mod events;
 mod nodes;
 mod roster;
@@ -15,7 +16,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use action::{Action, ChangeRequest, ClusterStatus, HeadsetCommand, NodeCommand};
+pub use action::{
+    Action, ChangeRequest, ClusterStatus, EvacuationOrder, HeadsetCommand, NodeCommand,
+};
 use changes::PendingOperation;
 
 use crate::TimerQueue;
@@ -45,6 +48,7 @@ enum Task {
     StallNode(Box<nodes::RandomStalls>),
     ResumeSlowNode { node_index: usize },
     UpdateNetwork,
+    OrderEvacuation { evacuation_index: usize },
     Unmute { user_index: usize },
     RetryChange { change_index: usize },
     CompleteChange { change_index: usize },
@@ -157,6 +161,9 @@ impl ScenarioScheduler {
             Task::StallNode(stalls) => self.stall_node(now, stalls),
             Task::ResumeSlowNode { node_index } => self.resume_slow_node(node_index),
             Task::UpdateNetwork => self.update_network(now),
+            Task::OrderEvacuation { evacuation_index } => {
+                self.order_evacuation(now, evacuation_index)
+            }
             Task::Unmute { .. } if now >= self.history.measured.end => {}
             Task::Unmute { user_index } => {
                 self.request_change(vec![PendingOperation::Unmute { user_index }])

@@ -22,6 +22,7 @@ const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct ApiClients {
     /// Each site's client reaches the control nodes through that site's proxies.
     site_clients: Vec<Client>,
+    site_names: Vec<String>,
     pub conditions: watch::Sender<Arc<NetworkConditions>>,
     /// The node index and the status of the latest known leader.
     pub leader: watch::Receiver<Option<(usize, ClusterStatus)>>,
@@ -71,7 +72,14 @@ impl ApiClients {
             .map(|&(node_index, address)| Ok((node_index, create_client(vec![address])?)));
         let (leader_sender, leader) = watch::channel(None);
         tokio::spawn(track_leader(direct_clients.collect::<anyhow::Result<_>>()?, leader_sender));
-        Ok(Self { site_clients, conditions, leader })
+        Ok(Self { site_clients, site_names: population.site_names.clone(), conditions, leader })
+    }
+
+    pub fn order_evacuation(&self, order: scheduler::EvacuationOrder, key_prefix: &str) {
+        let (client, site) =
+            (self.site_clients[order.site].clone(), self.site_names[order.site].clone());
+        let key = order.start_key.map(|key| format!("{key_prefix}evacuation-{key}"));
+        tokio::spawn(super::evacuations::send_order(client, site, key));
     }
 
     pub fn submit_change(

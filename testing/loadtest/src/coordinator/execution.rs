@@ -72,6 +72,9 @@ impl Executor {
                         let outcome = self.clients.submit_change(request);
                         changes.spawn(async move { (index, outcome.await) });
                     }
+                    Action::OrderEvacuation(order) => {
+                        self.clients.order_evacuation(order, &key_prefix)
+                    }
                     action => self.forward_action(action),
                 }
             }
@@ -107,7 +110,7 @@ impl Executor {
                 self.clients.conditions.send_replace(conditions.clone());
                 RunEvent::SetNetwork(conditions)
             }
-            Action::SubmitChange(_) | Action::Finish => return,
+            Action::SubmitChange(_) | Action::OrderEvacuation(_) | Action::Finish => return,
         };
         self.workers.broadcast_request(&Request::Event(event));
     }

@@ -2,6 +2,7 @@
 
 mod api_clients;
 mod deployment;
+mod evacuations;
 mod execution;
 mod placement;
 mod usage_report;
@@ -161,8 +162,20 @@ pub async fn coordinate_run(
         client.fetch_json(request).await.unwrap_or_default();
     let closed = alerts.into_iter().filter(|alert| alert.logged && alert.acknowledged_by.is_some());
     history.closed_alerts = closed.map(|alert| alert.id).collect();
+    let mut logged_evacuations =
+        match history.evacuations.is_empty() || history.final_state.is_none() {
+            true => None,
+            false => Some(evacuations::fetch_logged_evacuations(&client).await?),
+        };
     let record = executor.workers.finish_run().await?;
     history.merge_record(record.load);
+    // An existing cluster also has those of earlier runs.
+    let soundings = history.headsets.iter().flat_map(|headset| &headset.evacuations.soundings);
+    let ids = std::collections::BTreeSet::from_iter(soundings.map(|sounding| sounding.id.clone()));
+    logged_evacuations
+        .iter_mut()
+        .for_each(|logged| logged.retain(|logged| ids.contains(&logged.id)));
+    history.logged_evacuations = logged_evacuations;
     history.relay_revisions = record.relay_revisions;
     usage_report::record_usage(&mut history, record.usage, &record.peer_traffic);
     history.site_machines = vec![Default::default(); history.population.site_names.len()];

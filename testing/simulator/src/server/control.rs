@@ -2,10 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use quayvox_control::{AlertRecorder, Config, Control, Outcome, Request, RequestId};
+use quayvox_control::{
+    AlertRecorder, Config, Control, EvacuationRecorder, EvacuationRequest, Outcome, Request,
+    RequestId,
+};
+use quayvox_harness::history::LoggedEvacuation;
 use quayvox_harness::scheduler::ChangeOutcome;
+use quayvox_protocol::evacuation::{EvacuationId, RollCallProgress};
 use quayvox_protocol::signing::{Signer, SimulatedKeyring};
-use quayvox_routing::Snapshot;
+use quayvox_routing::{Snapshot, UserId};
 
 use super::*;
 use crate::network::ApiPacket;
@@ -22,6 +27,7 @@ pub fn create_genesis(snapshot: &Snapshot) -> WriteBatch {
 pub struct ControlProgram {
     control: Control,
     alerts: AlertRecorder,
+    evacuations: EvacuationRecorder,
     headset_requests: quayvox_control::HeadsetRequests,
     /// The client and call id of each pending request.
     callers: BTreeMap<RequestId, (std::net::SocketAddr, u64)>,
@@ -42,6 +48,19 @@ impl ControlProgram {
     pub fn collect_closed_alerts(&self) -> Vec<String> {
         let alerts = self.control.get_state().alerts.iter_records().map(|record| &record.alert);
         alerts.filter(|alert| !alert.is_open()).map(|alert| alert.id.to_string()).collect()
+    }
+
+    pub fn collect_logged_evacuations(&self) -> Vec<LoggedEvacuation> {
+        let records = self.control.get_state().evacuations.iter_records();
+        Vec::from_iter(records.map(|record| {
+            let entries = record.rows.values().map(|row| &row.entry);
+            let confirmed = entries.filter(|entry| entry.progress() >= RollCallProgress::Confirmed);
+            LoggedEvacuation {
+                id: record.evacuation.id.to_string(),
+                is_active: record.evacuation.is_active(),
+                confirmed_users: confirmed.map(|entry| UserId(entry.user)).collect(),
+            }
+        }))
     }
 
     pub fn is_current(&self) -> bool {
@@ -77,6 +96,7 @@ impl Program for ControlProgram {
         Self {
             control,
             alerts: AlertRecorder::new(seed),
+            evacuations: EvacuationRecorder::new(seed),
             headset_requests: Default::default(),
             callers: BTreeMap::new(),
             wall_clock_offset_us: 0,
@@ -101,6 +121,21 @@ impl Program for ControlProgram {
                 let id = self.control.submit(shell.clock.to_local(now), request);
                 self.callers.insert(id, (packet.source, call_id));
             }
+            ApiPacket::Evacuation(order) => {
+                let site = order.site as u32;
+                let active =
+                    self.evacuations.get_known().iter_active().map(|record| record.evacuation.id);
+                let ids = active.filter(|id| id.site == site).collect();
+                let request = match order.start_key {
+                    Some(nonce) => EvacuationRequest::Start {
+                        id: EvacuationId { site, nonce },
+                        is_drill: false,
+                    },
+                    None => EvacuationRequest::End { ids },
+                };
+                let times = (shell.clock.to_local(now), self.get_wall_time_ms(now));
+                self.evacuations.submit_request(&mut self.control, times, "admin", request);
+            }
             _ => {}
         }
     }
@@ -123,6 +158,7 @@ impl Program for ControlProgram {
             tracing::debug!(time_us = now.0, node = %environment.node, ?event);
             if let quayvox_control::Event::RelayMessage { relay, message } = &event {
                 self.alerts.handle_relay_message(&mut self.control, time_ms, *relay, message);
+                self.evacuations.handle_relay_message(&mut self.control, times.0, *relay, message);
                 self.headset_requests.handle_relay_message(
                     &mut self.control,
                     times,
@@ -132,9 +168,11 @@ impl Program for ControlProgram {
             }
         }
         self.alerts.synchronize(&mut self.control, shell.clock.to_local(now), time_ms);
+        self.evacuations.synchronize(&mut self.control, times, |_, _| None);
         self.effects.poll_effects(now, &self.control, &mut environment.effects);
         while let Some(response) = self.control.poll_response() {
             if self.alerts.handle_response(response.id)
+                || self.evacuations.handle_response(response.id)
                 || self.headset_requests.handle_response(&mut self.control, times, &response)
             {
                 continue;

@@ -5,6 +5,7 @@ mod cut_off_site;
 mod deadlines;
 mod degraded_relays;
 mod dormant_sessions;
+mod evacuation;
 mod known_issues;
 mod large_changes;
 mod link_change;

@@ -98,7 +98,7 @@ fn has_link_alarm(headset: &HeadsetRecord, after: HarnessTime) -> bool {
 }
 
 /// Returns whether there is no majority, and each relay has restarted on an empty or damaged disk.
-fn has_lost_all_routes(history: &History) -> bool {
+pub(super) fn has_lost_all_routes(history: &History) -> bool {
     let events = history.scenario.expand_events();
     let has_lost_routes = |node_index| {
         events.iter().zip(&history.events).any(|(event, record)| {
@@ -134,12 +134,19 @@ pub(super) fn has_path_since(history: &History, time: HarnessTime) -> bool {
         && faults.all(|fault| fault.interval.end <= time)
 }
 
-/// Yields the node index of each relay that was not stopped permanently.
 fn iter_remaining_relays(history: &History) -> impl Iterator<Item = usize> {
+    iter_remaining_nodes(history, NodeRole::Relay)
+}
+
+/// Yields the index of each node of `role` that was not stopped permanently.
+pub(super) fn iter_remaining_nodes(
+    history: &History,
+    role: NodeRole,
+) -> impl Iterator<Item = usize> {
     let nodes = &history.population.nodes;
-    (0..nodes.len()).filter(|&node_index| {
+    (0..nodes.len()).filter(move |&node_index| {
         let mut faults = history.events.iter().flat_map(|event| &event.faults);
-        nodes[node_index].role == NodeRole::Relay
+        nodes[node_index].role == role
             && !faults.any(|fault| {
                 fault.interval.start == fault.interval.end
                     && fault.target == FaultTarget::Node { node_index }

@@ -21,6 +21,7 @@ const SETTLING_FRAME_COUNT: usize = 10;
 const MAX_FRAME_PERIOD: Duration = Duration::from_micros(20_127);
 /// The mixer's gain for other talkers is back to normal this long after a priority frame.
 const DUCKING_TIME: Duration = Duration::from_millis(700);
+const ALL_CLEAR_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct ToneTotals {
@@ -44,7 +45,14 @@ pub fn check_tones(
     totals: &mut ToneTotals,
     violations: &mut Violations,
 ) {
-    for window in &listener.record.tone_windows {
+    // An evacuation's tones sweep across the carriers.
+    let is_masked = |window: &&ToneWindow| {
+        listener.record.evacuations.soundings.iter().any(|sounding| {
+            sounding.interval.start.0 < window.start.0 + CYCLE_US
+                && window.start - ALL_CLEAR_DURATION < sounding.interval.end
+        })
+    };
+    for window in listener.record.tone_windows.iter().filter(|window| !is_masked(window)) {
         let audible: Vec<_> = routes
             .iter()
             .map(|route| {

@@ -1,6 +1,7 @@
 //! Each test alters a flawless history, and checks the report.
 
 mod alerts;
+mod evacuations;
 mod figures;
 mod recording;
 mod scale;

@@ -1,0 +1,29 @@
+//! `limits/evacuation`, with four of its access points.
+
+use crate::support::run_scenario;
+
+#[test]
+fn each_device_sounds_it_within_a_second_as_a_relay_crashes_and_speech_stays_on_time() {
+    let overrides = [
+        "warm_up_s=2",
+        "duration_s=21",
+        "population.enrolled_users=120",
+        "population.online_users=120",
+        "channel_groups.team.channel_count=29",
+        "channel_groups.team.member_count=120",
+        "channel_groups.team.active_talkers=19",
+        "channel_groups.dispatch.channel_count=1",
+        "channel_groups.dispatch.member_count=22",
+        "channel_groups.dispatch.active_talkers=1",
+        "events.0.for_s=12",
+        "events.1.for_s=3",
+    ];
+    let report = run_scenario("limits/evacuation", &overrides);
+    assert!(
+        report.evacuation_ms.unwrap().max <= 1000.0
+            && report.on_time_percent.all >= Some(99.0)
+            && report.false_alarm_count == 0,
+        "{}",
+        report.format_summary()
+    );
+}

@@ -1,6 +1,6 @@
 //! Who gets an emergency alert.
 
-use crate::{Channel, ChannelId, Profile, SiteId, Snapshot, User, UserId, UserKind};
+use crate::{Channel, ChannelId, SiteId, Snapshot, User, UserId};
 
 /// A larger channel is never a crew.
 const MAX_CREW_SIZE: usize = 64;
@@ -8,8 +8,8 @@ const MAX_CREW_SIZE: usize = 64;
 impl Snapshot {
     /// Returns the members of `sender`'s safety-critical channels or, if there are none, of the
     /// smallest other channel. A channel on which a dispatcher speaks is the last choice, because
-    /// several crews share it. Priority channels never count, and browsers do not affect the choice.
-    /// A user may appear more than once.
+    /// several crews share it. Priority channels never count, and only employees affect the choice.
+    /// A guest, line or announcement is in no one else's crew. A user may appear more than once.
     pub fn collect_crew(&self, sender: UserId) -> Vec<UserId> {
         self.collect_crew_or_former(sender, &[])
     }
@@ -20,11 +20,8 @@ impl Snapshot {
         sender: UserId,
         former_channels: &[ChannelId],
     ) -> Vec<UserId> {
-        // A line plays no siren, so it must not count as someone who hears one.
-        let can_hear = |id: &&UserId| {
-            !matches!(self.users[*id].profile, Profile::Announcement | Profile::Line)
-        };
-        let is_person = |id: &&UserId| self.users[*id].kind != UserKind::Browser && can_hear(id);
+        let can_hear = |id: &&UserId| **id == sender || self.users[*id].get_capabilities().is_staff;
+        let is_person = |id: &&UserId| self.users[*id].is_employee();
         let count_members = |channel: &Channel| {
             channel.listeners.iter().filter(is_person).take(MAX_CREW_SIZE + 1).count()
         };

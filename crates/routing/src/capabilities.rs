@@ -36,25 +36,47 @@ pub enum SafetyAccess {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Capabilities {
     pub safety_access: SafetyAccess,
-    /// Its user is an employee or a pooled device: rosters and staff lists manage it, and it can have
-    /// a number, a badge and the dispatcher right.
+    /// Its user is the port's own: it gets its crew's emergencies, and as a person it is on rosters and
+    /// staff lists, and can have a number, a badge and the dispatcher right.
     pub is_staff: bool,
-    /// It can call anyone by name, and so learn who exists. Without this it can call only dispatchers.
+    /// Someone carries it at a site, and so is on that site's roll calls.
+    pub is_worn: bool,
+    /// It sounds the evacuation of the site whose relays it is near.
+    pub hears_evacuations: bool,
+    /// An operator enrols it, and it renews its own certificate, for which a rotation of the CA waits.
+    /// Otherwise the session, bridge or control node that runs it gets its certificates.
+    pub is_enrollable: bool,
+    /// It can call anyone by name, and so learn who exists. Without this it can call only dispatch.
     pub sees_directory: bool,
     /// Its user has at most one channel and one headset, and keeps its name.
     pub is_confined: bool,
 }
 
+const STANDARD: Capabilities = Capabilities {
+    safety_access: SafetyAccess::Full,
+    is_staff: true,
+    is_worn: true,
+    hears_evacuations: true,
+    is_enrollable: true,
+    sees_directory: true,
+    is_confined: false,
+};
+/// A console's voice, which [`UserKind::Browser`] implies.
+const CONSOLE: Capabilities =
+    Capabilities { is_worn: false, hears_evacuations: false, is_enrollable: false, ..STANDARD };
+const EXTERNAL: Capabilities =
+    Capabilities { safety_access: SafetyAccess::None, is_staff: false, ..STANDARD };
+const HOSTED: Capabilities = Capabilities { is_worn: false, is_enrollable: false, ..EXTERNAL };
+
 impl Profile {
     pub const fn get_capabilities(self) -> Capabilities {
-        let (safety_access, is_staff, sees_directory, is_confined) = match self {
-            Self::Standard => (SafetyAccess::Full, true, true, false),
-            Self::Page => (SafetyAccess::Listen, true, true, false),
-            Self::Guest => (SafetyAccess::None, false, false, true),
-            Self::Line => (SafetyAccess::None, false, true, false),
-            Self::Announcement => (SafetyAccess::None, false, false, false),
-        };
-        Capabilities { safety_access, is_staff, sees_directory, is_confined }
+        match self {
+            Self::Standard => STANDARD,
+            Self::Page => Capabilities { safety_access: SafetyAccess::Listen, ..STANDARD },
+            Self::Guest => Capabilities { sees_directory: false, is_confined: true, ..EXTERNAL },
+            Self::Line => HOSTED,
+            Self::Announcement => Capabilities { hears_evacuations: false, ..HOSTED },
+        }
     }
 
     /// For `#[serde(skip_serializing_if)]`.
@@ -94,7 +116,7 @@ impl std::fmt::Display for Profile {
 
 impl User {
     pub fn get_capabilities(&self) -> Capabilities {
-        self.profile.get_capabilities()
+        if self.kind == UserKind::Browser { CONSOLE } else { self.profile.get_capabilities() }
     }
 
     /// Returns whether this is a person of the port's own, and no guest, line or announcement.

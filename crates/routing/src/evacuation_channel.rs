@@ -21,8 +21,7 @@ impl ChannelId {
 impl User {
     /// Returns false for a console's browser, a line and an announcement, which no one wears at a site.
     pub fn is_on_roll_calls(&self) -> bool {
-        self.kind != UserKind::Browser
-            && !matches!(self.profile, Profile::Line | Profile::Announcement)
+        self.get_capabilities().is_worn
     }
 
     /// Returns whether the user may start, end and address an evacuation of `site`.

@@ -89,6 +89,9 @@ async fn issue_credentials(
         for (index, name) in (0..).zip(&users) {
             let name = resolver.resolve_reference(EntityKind::User, name).into_owned();
             let user = state.snapshot.find_user(&name).cloned().unwrap_or_default();
+            if !user.get_capabilities().is_enrollable {
+                return Err(control::reject_enrolment(&user).into());
+            }
             let enrolled = enrolled_ids.entry(user.id).or_insert_with(|| user.headsets.clone());
             let headset = choose_headset_id(first_id.wrapping_add(index << 8), enrolled);
             enrolled.push(headset);

@@ -139,11 +139,7 @@ fn collect_devices(
 ) -> (Vec<Identity>, Vec<DeviceCertificate>) {
     let nodes = state.snapshot.topology.nodes.values().map(|node| (&node.name, None, node.into()));
     // A browser gets a new certificate from its session, and a line's slot from its bridge's.
-    let users = state
-        .snapshot
-        .users
-        .values()
-        .filter(|user| user.kind != quayvox_routing::UserKind::Browser && user.line.is_none());
+    let users = state.snapshot.users.values().filter(|user| user.get_capabilities().is_enrollable);
     let headsets = users.flat_map(|user| {
         let headsets = user.headsets.iter();
         headsets.map(|&headset| {

@@ -49,7 +49,7 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
             .snapshot
             .users
             .values()
-            .any(|user| !user.headsets.is_empty() && user.line.is_none())
+            .any(|user| !user.headsets.is_empty() && user.get_capabilities().is_enrollable)
     {
         let message = "Headsets are enrolled, but none is connected to a reachable relay.";
         problems.push(Problem::new(Kind::NoHeadsets, "cluster", message.into()));

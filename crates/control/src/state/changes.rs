@@ -104,7 +104,7 @@ pub(super) fn check_enrolments_and_nodes(
     if !matches!(request.command, Some(Command::StartVoice(_))) {
         let is_new = |user: &User| user.headsets.iter().any(|id| !before.is_enrolled(user.id, *id));
         if let Some(user) = applied.snapshot.iter_browser_users().find(|user| is_new(user)) {
-            return Err(reject_browser_enrolment(user));
+            return Err(reject_enrolment(user));
         }
     }
     check_nodes(&before.topology, &applied.snapshot.topology, request.availability.as_ref())
@@ -130,8 +130,14 @@ pub(super) fn check_losses(
     }
 }
 
-pub(super) fn reject_browser_enrolment(user: &User) -> Rejection {
-    let message = format!("{:?} is a browser user; only its console session can use it", user.name);
+/// For a user that is not enrollable.
+pub fn reject_enrolment(user: &User) -> Rejection {
+    let message = match user.kind {
+        UserKind::Browser => {
+            format!("{:?} is a browser user; only its console session can use it", user.name)
+        }
+        _ => format!("the {} {:?} has no device to enrol", user.profile, user.name),
+    };
     RejectionKind::Forbidden.with_message(message)
 }
 

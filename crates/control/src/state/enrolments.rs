@@ -10,7 +10,7 @@ use quayvox_routing::{
     Applied, HeadsetId, NodeId, Operation, SiteId, Snapshot, User, UserId, UserKind,
 };
 
-use super::changes::{SiteLimit, reject_browser_enrolment};
+use super::changes::{SiteLimit, reject_enrolment};
 use super::revocations::retain_records;
 use super::validation::{check_limit, reject_as_invalid};
 use crate::*;
@@ -240,8 +240,8 @@ fn check_subject(
         return Ok(format!("{} pooled devices of site {name:?}", rack.remaining_count));
     }
     let (kind, name, site) = match (user, node) {
-        (Some(user), None) if user.kind == UserKind::Browser => {
-            return Err(reject_browser_enrolment(user));
+        (Some(user), None) if !user.get_capabilities().is_enrollable => {
+            return Err(reject_enrolment(user));
         }
         (Some(user), None) => ("user", &user.name, user.site),
         (None, Some(node)) => ("node", &node.name, None),

@@ -238,11 +238,10 @@ impl InverseBuilder<'_> {
         let (name, site) = (old.get_plain_name().to_string(), self.get_site_name(old.site));
         let number = old.number.as_deref().map(String::from);
         match new {
-            None if old.kind == UserKind::Browser || old.badge_serial > 0 => return None,
-            None if !old.get_capabilities().is_staff => return None,
             None if old.kind == UserKind::Device => {
                 self.push(Phase::Add, AddDevice { label: name, site })
             }
+            None if !old.is_employee() || old.badge_serial > 0 => return None,
             None => {
                 self.push(Phase::Add, AddUser { name, site, dispatcher: old.dispatcher, number })
             }

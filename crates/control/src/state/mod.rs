@@ -71,7 +71,7 @@ pub use audit_log::{AuditLog, MAX_AUDIT_SIZE};
 pub use audit_segment::AuditSegment;
 pub use badges::{BadgeHashes, Badges, MAX_BADGE_LENGTH};
 pub use certificates::{CertificateRecord, CertificateRecords, Certificates, DeviceId};
-pub use changes::{SiteLimit, describe_change_error};
+pub use changes::{SiteLimit, describe_change_error, reject_enrolment};
 pub(crate) use encoding::FORMAT_VERSION;
 pub use encoding::StoredDataError;
 pub use enrolments::{Enrolments, build_revocations};

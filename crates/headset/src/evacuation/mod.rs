@@ -12,7 +12,7 @@ use quayvox_protocol::access::HeadsetMessage;
 use quayvox_protocol::evacuation::{Evacuation, EvacuationId, Evacuations};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{SiteId, UserKind};
+use quayvox_routing::SiteId;
 use serde::Serialize;
 
 pub use self::commands::EvacuationError;
@@ -146,7 +146,11 @@ impl Headset {
     /// A console's browser is at no site.
     fn is_at_site(&self, site: SiteId) -> bool {
         (self.connections.get_site() == site || self.store.get_record().near_site == Some(site.0))
-            && self.views.applied.as_ref().is_none_or(|view| view.user.kind != UserKind::Browser)
+            && self
+                .views
+                .applied
+                .as_ref()
+                .is_none_or(|view| view.user.get_capabilities().hears_evacuations)
     }
 
     /// A device that is returned after a confirmation needs no other, but a new holder's does.

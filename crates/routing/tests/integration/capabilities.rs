@@ -111,3 +111,17 @@ fn a_page_speaks_within_reach_of_a_safety_critical_channel_only_if_allowed() {
         }
     }
 }
+
+#[test]
+fn an_emergency_reaches_no_guest_or_line_and_a_guests_reaches_its_channel() {
+    for profile in [Profile::Guest, Profile::Line, Profile::Announcement] {
+        let operations =
+            [Operation::add_user("Ben"), Operation::join_channel("Ben", "Gate", false)];
+        let port = apply(&create_port(profile), &operations).unwrap();
+        let [guest, ben] = [GUEST, "Ben"].map(|name| port.find_user(name).unwrap().id);
+        assert_eq!(
+            [ben, guest].map(|sender| port.collect_crew(sender)),
+            [vec![ben], vec![guest, ben]]
+        );
+    }
+}

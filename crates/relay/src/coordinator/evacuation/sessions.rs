@@ -10,7 +10,7 @@ use quayvox_protocol::evacuation::{
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{SiteId, UserKind};
+use quayvox_routing::SiteId;
 
 use super::EvacuationSource;
 use crate::coordinator::Coordinator;
@@ -81,7 +81,7 @@ impl Coordinator {
         // A console's browser is at no site.
         let is_needed = |site| {
             user.may_evacuate_site(site)
-                || user.kind != UserKind::Browser && session.is_at_site(site)
+                || user.get_capabilities().hears_evacuations && session.is_at_site(site)
         };
         let needed = || state.table.iter_active().filter(|active| is_needed(active.get_site()));
         let started = needed().filter(|active| !own.held_ids.contains(&active.id));

@@ -9,7 +9,7 @@ use crate::analysis::statistics::{PairCounts, Violations};
 use crate::history::PlayRun;
 use crate::report::ViolationKind;
 use crate::time::{FRAME_US, HarnessTime, Interval};
-use quayvox_routing::{Revision, UserId};
+use quayvox_routing::{Profile, Revision, UserId};
 
 /// Returns why `listener` was not allowed to play `run`, of the emergency of `sender`, at `revision`.
 /// A view does not name the sender, so the grant may be newer than `revision`.
@@ -28,6 +28,9 @@ pub fn check_emergency_route(
         matches!(span.right, Right::Listen(_))
             && model.iter_spans(listener.spec.id, span.right).next().is_some()
     });
+    if listener.spec.profile == Profile::Guest && listener.spec.id != sender {
+        return Err(format!("the listener is a guest, and the sender is {sender}"));
+    }
     if !(is_crew || listener.spec.dispatcher) {
         return Err(format!("the listener never shared a channel with sender {sender}"));
     }

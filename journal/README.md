@@ -60,6 +60,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Thousands of handshakes at once](connection-storm.md)
 - [A relay that restarts behind its headsets](relay-rollback.md)
 - [Renewal and discovery through relays](renewal-through-relays.md)
+- [Capabilities, and guests](capabilities-and-guests.md)
 - [Why a stall of 180 ms gave gaps of 600 ms](host-stall.md)
 - [Confining bad input and side output](fault-confinement.md)
 - [The relay's fast path](relay-fast-path.md)

@@ -5,7 +5,7 @@ from playwright.sync_api import expect
 # Returns the rows of the canvas's modules, without its margin of 4.
 READ_MODULES = """canvas => {
   const size = canvas.width / 7 - 8, context = canvas.getContext("2d");
-  const isDark = (x, y) => context.getImageData((x + 4) * 7 + 3, (y + 4) * 7 + 3, 1, 1).data[0] < 128;
+  const isDark = (x, y) => context.getImageData(x * 7 + 31, y * 7 + 31, 1, 1).data[0] < 128;
   const indexes = [...Array(size).keys()];
   return indexes.map((y) => indexes.map((x) => Number(isDark(x, y))).join(""));
 }"""

@@ -31,7 +31,7 @@ request's *departure*. It holds a line while it has its own vote, and either tho
 The deadline is checked before every packet. What remains:
 
 - A pause between that check and the `sendto` lets one 20 ms packet out late. Only the radio could fence that.
-- A removed bridge that still runs, and knew of no other, keeps its line. Stop a bridge before its removal.
+- A removed bridge that still runs, and knew of no other, keeps its lease. Its headset is revoked, so it has speech to transmit only behind relays that are cut off too. Stop a bridge before its removal.
 - The control group's membership must not change twice while a bridge hears only nodes that know neither change.
 - A bridge that hangs with RTS raised keeps its radio keyed. Such a line has only that bridge.
 
@@ -44,6 +44,8 @@ A standby's own voter has promised the line to the holder, so it does not even a
 ## Evidence
 
 `crates/bridge/tests/integration/lease.rs` runs the real candidate and voter with crashes, restarts, pauses, one-way cuts, 50% loss, delays of up to 4 s, clocks 5% off, and added bridges. It does not remove bridges.
+No overlap appeared in 10,000 seeds. Each of seven mutations caused one by seed 321: no wait after a restart, no wait for older bridges, counting a late answer, releasing on an overtaken
+request, no margin between vote and promise, ignoring the run, and accepting a minority. CI runs 500 seeds.
 `cases/radios/takeover.py` does the same to processes, and checks that the radio's streams never interleave.
 
 | Takeover after | Simulated lease, worst of 200 seeds | Processes, first packet, one run on a busy machine |

@@ -116,6 +116,8 @@ pub struct BridgeReport {
     pub revision: Revision,
     /// The [`LineDirectory::digest`] that it holds.
     pub directory_digest: u64,
+    /// It can start the headset of each slot at `revision`.
+    pub has_all_certificates: bool,
     /// It takes no new calls.
     pub is_draining: bool,
     /// By the slot's user.

@@ -262,12 +262,15 @@ impl Lines {
         }
         let users = BTreeSet::from_iter(iter_slots().map(|slot| slot.user));
         state.credentials.retain(|user, _| users.contains(user));
-        state.directory = directory;
+        (state.directory, state.has_unreported_change) = (directory, true);
         self.generation.fetch_add(1, Ordering::Release);
     }
 
     pub(crate) fn add_credentials(&self, credentials: BTreeMap<UserId, SlotCredentials>) {
-        self.lock_state().credentials.extend(credentials);
+        let mut state = self.lock_state();
+        // After a failure, the next attempt waits for the next regular report.
+        state.has_unreported_change |= !credentials.is_empty();
+        state.credentials.extend(credentials);
         self.generation.fetch_add(1, Ordering::Release);
     }
 
@@ -281,6 +284,8 @@ impl Lines {
         state.has_unreported_change = false;
         BridgeReport {
             directory_digest: state.directory.digest,
+            has_all_certificates: (state.directory.lines.iter().flat_map(|line| &line.slots))
+                .all(|slot| state.credentials.contains_key(&slot.user)),
             is_draining: state.is_draining,
             calls: state.calls.clone(),
             dialling_users: state.dialling_users.clone(),

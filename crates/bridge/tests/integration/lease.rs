@@ -247,7 +247,7 @@ fn get_seed_count(default: u64) -> u64 {
 
 #[test]
 fn two_bridges_never_hold_one_line_under_random_faults() {
-    for seed in 0..get_seed_count(300) {
+    for seed in 0..get_seed_count(500) {
         let mut cluster = Cluster::new(seed, 1 + seed as usize % 3);
         for _ in 0..60 {
             let gap_ms = cluster.rng.random_range(0..3000);

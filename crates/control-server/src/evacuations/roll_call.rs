@@ -76,11 +76,7 @@ impl<'a> Incident<'a> {
         let worn = iter_rows().filter(|row| row.entry.user != row.entry.subject);
         let worn_devices: HashSet<_> = worn.map(|row| row.entry.subject).collect();
         let mut users = BTreeMap::<_, Vec<&RollCallRow>>::new();
-        // A telephone's caller or a radio is not at the site.
-        let lines =
-            HashSet::<_>::from_iter(state.snapshot.iter_line_slots().map(|slot| slot.user.id.0));
-        let is_listed = |user: &u32| !worn_devices.contains(user) && !lines.contains(user);
-        for row in iter_rows().filter(|row| is_listed(&row.entry.user)) {
+        for row in iter_rows().filter(|row| !worn_devices.contains(&row.entry.user)) {
             users.entry(row.entry.user).or_default().push(row);
         }
         users.into_values().map(|rows| self.build_entry(state, &rows)).collect()

@@ -10,6 +10,7 @@ use crate::bridges::calls::derive_dial;
 use crate::bridges::status::describe_lines;
 
 const DEFAULT_MAX_CALLS: u32 = 10;
+const BRIDGE_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(1500);
 /// A call may start or end between the derivation of a change and its commit.
 const MAX_ATTEMPT_COUNT: usize = 8;
 
@@ -33,10 +34,12 @@ async fn list_lines(caller: Caller) -> JsonResult<Vec<LineDetails>> {
 #[utoipa::path(post, path = "/v1/lines", request_body = LineRequest,
     responses((status = OK, body = Acknowledgement)))]
 async fn add_line(caller: Admin, Json(request): Json<LineRequest>) -> JsonResult<Acknowledgement> {
-    submit_derived(&caller, &request.key, ("add line", &request), |state| {
+    let answer = submit_derived(&caller, &request.key, ("add line", &request), |state| {
         derive_edit(&state.snapshot, &[], &request)
     })
-    .await
+    .await?;
+    wait_for_bridges(&caller, &answer.0).await;
+    Ok(answer)
 }
 
 /// Change a line; its calls continue
@@ -46,10 +49,12 @@ async fn update_line(
     caller: Admin,
     Json(request): Json<LineRequest>,
 ) -> JsonResult<Acknowledgement> {
-    submit_derived(&caller, &request.key, ("update line", &request), |state| {
+    let answer = submit_derived(&caller, &request.key, ("update line", &request), |state| {
         derive_edit(&state.snapshot, &require_line(&state.snapshot, &request.name)?, &request)
     })
-    .await
+    .await?;
+    wait_for_bridges(&caller, &answer.0).await;
+    Ok(answer)
 }
 
 /// Remove a line, and end its calls
@@ -164,6 +169,20 @@ async fn submit_derived(
             Err(error) => return Err(error),
         }
     }
+}
+
+/// Returns once each reachable bridge takes calls by the acknowledged change, or after a timeout.
+async fn wait_for_bridges(
+    caller: &Caller,
+    &Acknowledgement { version, lineage, .. }: &Acknowledgement,
+) {
+    let readiness = caller.server.control.wait_until(|state| {
+        let bridges = state.snapshot.topology.iter_nodes(Role::Bridge);
+        bridges.filter_map(|bridge| state.bridges.get_report(bridge.id)).all(|report| {
+            report.revision >= Revision { lineage, version } && report.has_all_certificates
+        })
+    });
+    let _ = tokio::time::timeout(BRIDGE_TIMEOUT, readiness).await;
 }
 
 fn require_line<'a>(snapshot: &'a Snapshot, name: &str) -> HttpResult<Vec<SlotUser<'a>>> {

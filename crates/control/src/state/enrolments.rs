@@ -243,6 +243,12 @@ fn check_subject(
         (Some(user), None) if !user.get_capabilities().is_enrollable => {
             return Err(reject_enrolment(user));
         }
+        (Some(user), None) if user.line.is_some() => {
+            return Err(reject_as_invalid(format!(
+                "{:?} is a line; only bridges use it",
+                user.name
+            )));
+        }
         (Some(user), None) => ("user", &user.name, user.site),
         (None, Some(node)) => ("node", &node.name, None),
         _ => return Err(reject_as_invalid("an enrolment token needs one existing user or node")),

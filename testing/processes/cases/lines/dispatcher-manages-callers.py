@@ -11,7 +11,6 @@ from testbed.telephone import (
     list_calls,
     list_talkers,
     start_telephone_cluster,
-    wait_for_lines,
 )
 
 NAMES = ["Jan Berg", "=1+1 <b>Bo</b>"]
@@ -38,10 +37,11 @@ def run_test(cluster, _):
     cluster.declare_node("recorder-1", "north")
     start_telephone_cluster(cluster, 'peers = [{ address = "127.3.1.0/24" }]', ["Yard"])
     cluster.run_ctl("channel", "add", "Gate", "--recorded")
-    add_line(cluster, "700", "--channel", "Gate")
     anna = cluster.create_personal_headset("Anna", ["Gate"], talk_mode="off").start_process()
-    wait_for_lines(cluster)
     start, phones = time.time(), [Softphone(cluster, name) for name in NAMES]
+    assert cluster.wait_for_health(), "a node is not healthy"
+    # The first call follows at once, because this returns only when the bridge has the line.
+    add_line(cluster, "700", "--channel", "Gate")
     callers = [f"Line 700 #{i + 1}: {phone.name} {phone.number}" for i, phone in enumerate(phones)]
     for phone, caller in zip(phones, callers, strict=True):
         assert phone.dial_number("700") is None, "the call is not answered"

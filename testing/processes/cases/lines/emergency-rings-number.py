@@ -1,5 +1,5 @@
 """An escalated emergency rings a line's number once, with a siren. A caller in the sender's channel
-does not count as someone who hears the emergency."""
+does not count as someone who hears the emergency, and is on no roll call."""
 
 import time
 
@@ -26,6 +26,17 @@ def run_test(cluster, _):
     anna.start_process()
     wait_for_lines(cluster)
     assert visitor.dial_number("700") is None, "the call is not answered"
+
+    cluster.run_ctl("evacuation", "start", "north", "--drill")
+    anna.require_event("evacuation_started")
+    time.sleep(2)
+    names = [
+        row["name"] for row in cluster.get_json("evacuation", "status", "north")["unconfirmed"]
+    ]
+    if names != ["Anna"]:
+        return f"the roll call has {names}"
+    cluster.run_ctl("evacuation", "end", "north", "--confirm")
+    anna.require_event("evacuation_ended")
 
     raised_at = time.time()
     anna.run_command("emergency")

@@ -25,6 +25,11 @@ def run_test(cluster, _):
         return "Anna does not hear the radio"
     if anna.measure_audible_s(BUSY_CUE, start + 0.2, time.time()) > 0.06:
         return "the busy cue sounds while nobody talks"
+    cluster.run_ctl("mute", "VHF", "--wait")
+    unmuted_at = time.time()
+    cluster.run_ctl("unmute", "VHF")
+    if not anna.wait_for_event("talker_started", unmuted_at, talker="VHF"):
+        return "a reception does not resume after an unmute"
     pressed_at = anna.talk(1)
     if not wait_until(lambda: anna.measure_audible_s(BUSY_CUE, pressed_at, time.time()) > 0.1, 5):
         return "Anna gets no busy cue while the radio receives"

@@ -262,10 +262,14 @@ async fn drain_node(name: &str, context: &Context) -> anyhow::Result<()> {
 
 async fn remove_node(name: String, context: &Context) -> anyhow::Result<()> {
     // An unknown name is left to the server, which recognizes a repeated key.
-    let listener_count = get_node_status(&name, context)
-        .await
-        .inspect(warn_about_recordings)
-        .map_or(0, |node| get_listener_count(&node));
+    let node = get_node_status(&name, context).await.inspect(warn_about_recordings).ok();
+    let listener_count = node.as_ref().map_or(0, get_listener_count);
+    ensure!(
+        listener_count == 0
+            || context.options.confirm
+            || node.is_none_or(|node| node.role != Role::Bridge),
+        "bridge {name:?} has {listener_count} calls and radios; drain it first, or pass --confirm"
+    );
     ensure!(
         listener_count == 0 || context.options.confirm,
         "relay {name:?} is the primary of {listener_count} headsets; drain it first, or pass --confirm"

@@ -290,7 +290,9 @@ def test_confirms_an_evacuation(cluster, phone, worker):
     wait_until(lambda: phone.page.evaluate("watchCount") == 0)
 
 
-def test_only_listens_on_a_safety_critical_channel(cluster, phone, sound, crew, native):
+def test_only_listens_on_a_safety_critical_channel_unless_allowed(
+    cluster, console, worker, phone, sound, crew, native
+):
     cluster.run_ctl("channel", "update", crew.channel, "--safety-critical=true")
     expect(phone.notices).to_contain_text(f"You can only listen on {crew.channel}")
     expect(phone.talk_button).to_contain_text("Cannot talk")
@@ -299,6 +301,17 @@ def test_only_listens_on_a_safety_critical_channel(cluster, phone, sound, crew, 
         wait_until_heard(sound, BROWSER, NATIVE)
         wait_until_silent(sound, NATIVE, BROWSER)
     assert not native.find_events("talker_started")
+    member = console.find_member(crew.channel, worker)
+    expect(member).to_contain_text("phone only listens")
+
+    native.send_command("mode ptt")
+    cluster.run_ctl("channel", "update", crew.channel, "--allow-pages=true")
+    expect(member).not_to_contain_text("phone only listens")
+    expect(phone.talk_button).not_to_contain_text("Cannot talk")
+    with hold_talk_button(phone):
+        wait_until_heard(sound, NATIVE, BROWSER)
+        cluster.run_ctl("channel", "update", crew.channel, "--allow-pages=false", "--confirm")
+        expect(phone.talk_button).to_contain_text("Cannot talk")
 
 
 def test_a_suspended_page_is_lost_to_its_crew_and_says_so(

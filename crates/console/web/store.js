@@ -9,7 +9,7 @@ const LOST_LINKS = ["", "first link down", "second link down", "one link down"];
 
 /** @typedef {{id: number, name: string, searchText: string, site: number | null}} Entity */
 /** @typedef {{number?: string, device?: string, call_with?: number, line?: "telephone" | "caller" | "radio"}} UserDetails */
-/** @typedef {Entity & {muted: boolean, dispatcher: boolean, isBrowser: boolean, details: UserDetails, channels: number[], listenOnly: number[]}} User */
+/** @typedef {Entity & {muted: boolean, dispatcher: boolean, isBrowser: boolean, hasPage: boolean, details: UserDetails, channels: number[], listenOnly: number[]}} User */
 /** @typedef {Entity & {priority: boolean, safetyCritical: boolean, recorded: boolean, evacuation: boolean, allowsPages: boolean, patches: number[], members: Set<User>}} Channel */
 /** @typedef {{site: number, poorLink: boolean, lostLink: string, powerSave: boolean, deviceFault: string, talkChannel: number | null}} Presence */
 
@@ -189,6 +189,7 @@ export function applyMessage(message) {
       muted: !!(flags & 1),
       dispatcher: !!(flags & 2),
       isBrowser: !!(flags & 8),
+      hasPage: !!(flags & 16),
       details: details ?? {},
       channels,
       listenOnly,

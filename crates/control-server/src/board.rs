@@ -174,7 +174,12 @@ fn build_user_row(snapshot: &Snapshot, user: &User) -> UserRow {
     let flags = u8::from(user.muted)
         | u8::from(user.dispatcher) << 1
         | u8::from(snapshot.iter_headsets(user).next().is_some()) << 2
-        | u8::from(user.kind == UserKind::Browser) << 3;
+        | u8::from(user.kind == UserKind::Browser) << 3
+        | u8::from(
+            snapshot
+                .iter_headset_profiles(user)
+                .any(|profile| profile == quayvox_routing::Profile::Page),
+        ) << 4;
     let channels = snapshot.iter_user_channels(user);
     let listen_only = channels.filter(|channel| !channel.speakers.contains_key(&user.id));
     let listen_only = listen_only.map(|channel| channel.id).collect();

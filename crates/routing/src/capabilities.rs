@@ -146,16 +146,33 @@ impl Snapshot {
         self.external_users.iter().filter_map(|id| self.users.get(id))
     }
 
-    /// Returns whether a headset with `profile` may send on `route`, apart from the gate. Routes that
-    /// are newer than this snapshot may have become safety-critical.
+    /// Returns the profiles of the headsets that act as `user`.
+    pub fn iter_headset_profiles(&self, user: &User) -> impl Iterator<Item = Profile> {
+        self.iter_headsets(user).map(|(owner, headset)| self.get_headset_profile(owner, headset))
+    }
+
+    /// See [`Profile::may_speak_in`]. It is false for an unknown channel.
+    pub fn may_speak_in(&self, profile: Profile, channel: ChannelId) -> bool {
+        let find_slice = |id| self.channels.get(&id).map(|channel| &*channel.slice);
+        find_slice(channel).is_some_and(|slice| profile.may_speak_in(slice, find_slice))
+    }
+
+    /// Returns whether a headset with `profile` may send on `route`, apart from the gate. A grant that
+    /// this snapshot does not know may be from a patch with a safety-critical channel.
     #[inline]
     pub fn may_send_on(&self, profile: Profile, route: &Route) -> bool {
-        let find_slice = |id| self.channels.get(&id).map(|channel| &*channel.slice);
+        // After `override_rights`, a right can be newer than the snapshot.
+        let is_known_grant = || {
+            let right = self.get_speak_right(route.talker, route.channel);
+            let patched_at = self.channels[&route.channel].patched_at;
+            route.lineage == self.revision.lineage
+                && right.is_some_and(|right| {
+                    route.grant <= self.revision.version.max(right.speak_since).max(patched_at)
+                })
+        };
         profile.get_capabilities().safety_access == SafetyAccess::Full
             || !route.channel.is_named()
-            || Revision { lineage: route.lineage, version: route.grant } <= self.revision
-                && find_slice(route.channel)
-                    .is_some_and(|slice| profile.may_speak_in(slice, find_slice))
+            || self.may_speak_in(profile, route.channel) && is_known_grant()
     }
 }
 

@@ -29,6 +29,19 @@ pub fn collect_route_losses(
         .iter()
         .filter(|id| is_safety_critical(before, id) && !is_safety_critical(after, id));
     let mut losses: BTreeSet<_> = unsupervised.map(|id| (*id, Loss::Supervision)).collect();
+    let channels = affected.channels.iter().copied().chain(affected.iter_patched_channels(before));
+    for channel in channels.filter_map(|id| before.channels.get(&id)).filter(|old| old.allows_pages)
+    {
+        let is_silenced = |profile| {
+            before.may_speak_in(profile, channel.id) && !after.may_speak_in(profile, channel.id)
+        };
+        let speakers = channel.speakers.iter().filter(|(id, speaker)| {
+            !speaker.muted
+                && after.get_speak_right(**id, channel.id).is_some()
+                && before.iter_headset_profiles(&before.users[*id]).any(is_silenced)
+        });
+        losses.extend(speakers.map(|(id, _)| (channel.id, Loss::Speech(*id))));
+    }
     for user in affected.users.iter().filter_map(|id| before.users.get(id)) {
         for channel in before.iter_user_channels(user).filter(|channel| {
             is_safety_critical(initial, &channel.id) && !user.is_monitoring(channel)

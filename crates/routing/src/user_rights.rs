@@ -81,6 +81,7 @@ impl Snapshot {
             let device = Arc::make_mut(device);
             (device.holder, device.holding_changed_at) = (Some(user.id), user.holding_changed_at);
         }
+        self.external_users.extend((!user.get_capabilities().is_staff).then_some(user.id));
         self.users.insert(user.id, Arc::new(user));
     }
 }

@@ -81,8 +81,8 @@ pub struct BoardMessage {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub removed_channels: Vec<ChannelId>,
     /// `[id, name, site, flags, channels, listen-only channels]`; flags: 1 muted, 2 dispatcher,
-    /// 4 has an enrolled headset or a pooled device, 8 browser user. One more element follows if
-    /// it has any field: `{"number", "device": label, "call_with": user id,
+    /// 4 has an enrolled headset or a pooled device, 8 browser user, 16 has a worker's page.
+    /// One more element follows if it has any field: `{"number", "device": label, "call_with": user id,
     /// "line": "telephone", "caller" or "radio"}`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<Value>>)]

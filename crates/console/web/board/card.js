@@ -29,6 +29,12 @@ function selectFirstUsers(users, count) {
   return first.sort(compareNames).slice(0, count);
 }
 
+/** @param {import("../store.js").Channel} channel */
+const silencesPages = (channel) =>
+  [channel, ...channel.patches.map((id) => store.channels.get(id))].some(
+    (other) => other?.safetyCritical && !other.allowsPages,
+  );
+
 export class Card {
   #title = createElement("div", "row");
   #summary = createElement("p", "secondary");
@@ -185,7 +191,9 @@ export class Card {
       presence?.poorLink && "poor link",
       presence?.lostLink,
       presence?.powerSave && "power save",
-      user.listenOnly.includes(channel.id) && "listens",
+      user.listenOnly.includes(channel.id)
+        ? "listens"
+        : user.hasPage && silencesPages(channel) && "phone only listens",
     ];
     const state = channel.members.has(user) ? states.filter(Boolean).join(", ") : "left";
     if (row.dataset.state !== state) setText(row.children[1], (row.dataset.state = state));

@@ -30,6 +30,17 @@ pub fn explain_route(snapshot: &Snapshot, talker: &User, listener: &User) -> Rou
         let lineage = snapshot.revision.lineage;
         let route = Route { lineage, talker: talker.id, channel: channel.id, grant: version };
         if snapshot.check_gate(&route, listener.id) == Verdict::Pass {
+            let (allowed, silenced): (Vec<_>, Vec<_>) = (snapshot.iter_headset_profiles(talker))
+                .partition(|profile| snapshot.may_speak_in(*profile, channel.id));
+            if !silenced.is_empty() {
+                reasons.push(format!(
+                    "{talker_name}'s phone may not speak in {}, which is safety-critical or patched to such a channel.",
+                    channel.name
+                ));
+                if allowed.is_empty() {
+                    continue;
+                }
+            }
             channels.push(channel.name.to_string());
             if channel.id.is_alert() {
                 reasons.push(format!(

@@ -107,11 +107,16 @@ fn a_link_names_a_relay_and_enrols_one_page_which_is_listed_and_revoked() {
 fn only_an_admin_allows_pages_on_a_safety_critical_channel() {
     let cluster = start_port();
     let token = add_account(&cluster, "--role dispatcher");
+    cluster.run_lines(&["user add Bo", "join Anna Lift", "join Bo Lift"]);
+    redeem_with_new_key(&cluster, &cluster.run_line("user enrol Anna --browser")).unwrap();
+    let explanation = cluster.run_line("explain Anna Bo");
+    assert!(explanation["routed"] == false && explanation.to_string().contains("phone may not"));
     let line = "channel update Lift --allow-pages true";
     cluster.expect_failure(&format!("{line} --token {token}"), 1, "admin");
     let version = cluster.run_line(line)["version"].take();
     cluster.expect_failure(&format!("undo {version} --token {token}"), 1, "admin");
     assert_eq!(cluster.run_line("channel show Lift")["allows_pages"], true);
+    assert_eq!(cluster.run_line("explain Anna Bo")["routed"], true);
     cluster.run_line(&format!("undo {version}"));
     assert_eq!(cluster.run_line("channel show Lift")["allows_pages"], false);
 }

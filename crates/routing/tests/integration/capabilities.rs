@@ -125,3 +125,37 @@ fn an_emergency_reaches_no_guest_or_line_and_a_guests_reaches_its_channel() {
         );
     }
 }
+
+#[test]
+fn forbidding_pages_is_a_loss_of_speech_for_those_who_have_one() {
+    let set_allowed = |allowed| AllowPages { channel: "Lift".into(), allowed }.into();
+    let ben = [Operation::add_user("Ben"), Operation::join_channel("Ben", "Lift", false)];
+    let port = apply(&create_port(Profile::Guest), &ben).unwrap();
+    let before = apply(&port, &[set_allowed(true), set_safety_critical("Yard")]).unwrap();
+    let (lift, anna) =
+        (before.find_channel("Lift").unwrap().id, before.find_user("Anna").unwrap().id);
+    for operation in [set_allowed(false), add_patch(["Lift", "Yard"])] {
+        let after = apply(&before, &[operation]).unwrap();
+        let losses =
+            collect_route_losses(&before, [&before, &after], &after.diff(&before), |_, _, _| true);
+        assert_eq!(Vec::from_iter(losses), [(lift, Loss::Speech(anna))]);
+    }
+}
+
+#[test]
+fn a_relay_that_is_behind_serves_and_expires_a_guest_by_its_stated_rights() {
+    let port = create_port(Profile::Guest);
+    let addition =
+        AddExternalUser { name: "Di".into(), profile: Profile::Guest.into(), ..Default::default() };
+    let newer =
+        apply(&port, &[addition.into(), Operation::join_channel("Di", "Gate", false)]).unwrap();
+    let guest = newer.find_user("Di").unwrap();
+    let route = newer.build_view(guest.id).unwrap().get_talk_route(guest.channels[0]).unwrap();
+    let mut stated = port.clone();
+    stated.override_rights(&newer.extract_rights(guest));
+    assert!(stated.iter_external_users().any(|user| user.id == guest.id));
+    let unknown = Route { grant: Version(route.grant.0 + 1), ..route };
+    let cases = [(&port, route), (&stated, route), (&stated, unknown)];
+    let results = cases.map(|(snapshot, route)| snapshot.may_send_on(Profile::Guest, &route));
+    assert_eq!(results, [false, true, false]);
+}

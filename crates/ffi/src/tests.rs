@@ -195,3 +195,43 @@ fn a_listen_only_headset_needs_a_microphone_only_in_another_mode() {
         assert_eq!(get_status(&mut headset)["is_microphone_lost"], expected, "mode {mode}");
     }
 }
+
+#[test]
+fn an_alarms_words_repeat_with_every_fourth_tone_and_withdrawn_ones_never_play() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut headset = open_headset_in_mode(&directory, true);
+    // Returns the link announcements' ids, and whether 3 kHz has played, up to `end_s`.
+    let mut now_us = 0;
+    let mut run_until = |headset: &mut Handle, end_s: u64| {
+        let (mut ids, mut has_words, mut samples) = (Vec::new(), false, [0.0; 240]);
+        while now_us < end_s * 1_000_000 {
+            now_us += 5000;
+            headset.advance_time(now_us).unwrap();
+            headset.render_audio(&mut samples);
+            let terms = samples.iter().zip(create_words()).map(|(sample, word)| sample * word);
+            let shifted =
+                samples.iter().zip(create_words().skip(4)).map(|(sample, word)| sample * word);
+            has_words |= terms.sum::<f32>().hypot(shifted.sum()) > 12.0;
+            while headset.poll_datagram().is_some() {}
+            while let Some(json) = headset.poll_event().unwrap() {
+                let event: Value = serde_json::from_slice(json.to_bytes()).unwrap();
+                ids.extend(event["id"].as_u64().filter(|_| event["text"] == "No connection."));
+            }
+        }
+        (ids, has_words)
+    };
+    fn create_words() -> impl Iterator<Item = f32> {
+        (0..24_000).map(|index| (index as f32 * std::f32::consts::TAU / 16.0).sin())
+    }
+    let phrase = Phrase::new(&Vec::from_iter(create_words()));
+    headset.execute_command("announcements en".parse().unwrap()).unwrap();
+    let (ids, has_words) = run_until(&mut headset, 30);
+    assert_eq!((ids.len(), has_words), (3, false));
+    headset.core.supply_phrase(ids[0] as u32, phrase.clone());
+    assert!(!run_until(&mut headset, 33).1);
+    headset.core.supply_phrase(ids[2] as u32, phrase.clone());
+    assert!(run_until(&mut headset, 36).1);
+    headset.core.supply_phrase(ids[2] as u32, phrase);
+    headset.execute_command("announcements off".parse().unwrap()).unwrap();
+    assert_eq!(run_until(&mut headset, 60), (vec![], false));
+}

@@ -141,7 +141,11 @@ class Workload:
         generators += [self.generate_sign_out, self.generate_call, self.generate_patch]
         generators += [self.generate_move, self.generate_mute, self.generate_emergency]
         generators += [self.generate_assignment, self.generate_backup, self.generate_restore]
-        generators += [self.generate_shift_change, self.generate_leaver]
+        generators += [
+            self.generate_shift_change,
+            self.generate_leaver,
+            self.generate_dispatch_call,
+        ]
         self.random.shuffle(generators)
         for generate in [self.generate_sign_in, *generators]:
             yield from generate()
@@ -190,6 +194,18 @@ class Workload:
             yield Operation(model.find_headset(model.call_parties[1]), ["answer"])
         else:
             yield from self.generate_hang_up()
+
+    def generate_dispatch_call(self):
+        """The only dispatcher is at north, as are the callers."""
+        model = self.model
+        if model.call_parties:
+            yield from self.generate_hang_up()
+        if DISPATCHER in model.routes.muted_users:
+            yield from self.generate_mute()
+        if users := [user for user in self.list_unmuted_users() if user in ["Anna", *POOLED_USERS]]:
+            caller = self.random.choice(users)
+            model.call_parties, model.call_talkers = (caller, DISPATCHER), (caller,)
+            yield Operation(model.find_headset(caller), ["call-dispatch"])
 
     def generate_hang_up(self):
         headset = self.model.find_headset(self.random.choice(self.model.call_parties))

@@ -240,7 +240,7 @@ class Step:
     def repeat_commands(self, headset, actual, expected):
         """Does what the manual leaves to the user. Every other command must last by itself."""
         verb, was_killed = self.operation.arguments[0], headset.name in self.killed_names
-        if headset is self.headset and verb in ("call", "sign-in"):
+        if headset is self.headset and verb in ("call", "call-dispatch", "sign-in"):
             kinds = ["request_refused", "request_unconfirmed"] + ["ready"] * was_killed
             if any(headset.find_events(kind, start_index=self.start_index) for kind in kinds):
                 self.send_command()

@@ -18,6 +18,8 @@ pub use texts::{Language, LanguageOption};
 
 /// An alarm's words repeat with its first tone after this time, or when they change.
 const ALARM_REPEAT_INTERVAL: Duration = Duration::from_secs(11);
+/// Naming the senders reads every open emergency, and thousands can arrive one by one.
+const MIN_EMERGENCY_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Words about an event that have not played by then would mislead.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -87,6 +89,7 @@ pub struct Announcer {
     entries: BTreeMap<Topic, Entry>,
     updates: BTreeMap<Topic, Content>,
     last_id: u32,
+    next_emergency_update_at: LocalTime,
     /// Set it at the start, so that only changes of the channel are announced.
     pub omits_next_selection: bool,
 }
@@ -189,7 +192,14 @@ impl Announcer {
             }
             is_valid
         });
-        while let Some((topic, content)) = self.updates.pop_first() {
+        for (topic, content) in std::mem::take(&mut self.updates) {
+            if topic == Topic::Emergency && matches!(content, Content::State) {
+                if now < self.next_emergency_update_at {
+                    self.updates.insert(topic, content);
+                    continue;
+                }
+                self.next_emergency_update_at = now + MIN_EMERGENCY_UPDATE_INTERVAL;
+            }
             let next = self.language.and_then(|language| match content {
                 Content::Text(text, validity) => Some((language, (text, validity))),
                 Content::State => {

@@ -72,8 +72,8 @@ def draw_delays_s(rng: random.Random, losses: Iterator[bool]) -> Iterator[float]
         yield (delay_ms + is_late * rng.uniform(*LINK["late_extra_ms"])) / 1000
 
 
-def forward_packets(devices: list[int], seed: int, outage_ms: float) -> None:
-    """Impairs only UDP, so that the console loads quickly."""
+def forward_packets(devices: list[int], seed: int, outage_ms: float, blocks_udp: bool) -> None:
+    """Impairs only UDP, so that the console loads quickly; with `blocks_udp`, all that passes."""
     rng = random.Random(seed)
     losses = {device: generate_losses(random.Random(rng.random()), outage_ms) for device in devices}
     queue: list[tuple[float, int, bytes]] = []
@@ -82,14 +82,18 @@ def forward_packets(devices: list[int], seed: int, outage_ms: float) -> None:
         for source in select.select(devices, [], [], timeout_s)[0]:
             packet, destination = os.read(source, 2048), sum(devices) - source
             is_udp = packet[IP_PROTOCOL_OFFSET] == socket.IPPROTO_UDP
-            for delay_s in draw_delays_s(rng, losses[source]) if is_udp else [0.0]:
+            if is_udp and blocks_udp:
+                continue
+            for delay_s in draw_delays_s(rng, losses[source]) if is_udp or blocks_udp else [0.0]:
                 heapq.heappush(queue, (time.monotonic() + delay_s, destination, packet))
         while queue and queue[0][0] <= time.monotonic():
             os.write(*heapq.heappop(queue)[1:])
 
 
 @contextmanager
-def run_impaired_link(index: int, outage_ms: float = 0, seed: int = 0) -> Iterator[list[str]]:
+def run_impaired_link(
+    index: int, outage_ms: float = 0, seed: int = 0, blocks_udp: bool = False
+) -> Iterator[list[str]]:
     """Yields a command prefix. Behind it, 127.0.0.1 is the caller's, at the far end of the link."""
 
     def create_client_namespace() -> tuple[int, int]:
@@ -102,7 +106,7 @@ def run_impaired_link(index: int, outage_ms: float = 0, seed: int = 0) -> Iterat
         client_device, namespace = executor.submit(create_client_namespace).result()
     devices = [client_device, open_tun_device(f"wifi{index}", f"10.0.{index}.1")]
     forwarder = multiprocessing.get_context("fork").Process(
-        target=forward_packets, args=(devices, 256 * seed + index, outage_ms)
+        target=forward_packets, args=(devices, 256 * seed + index, outage_ms, blocks_udp)
     )
     forwarder.start()
     try:

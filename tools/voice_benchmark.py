@@ -3,6 +3,7 @@ the binary's path. Each result is one line of JSON.
 
 link    delay and concealment in both directions and in a WebRTC call, on the reference link
 page    the worker's page: from its link to being heard, its first load, and the delay each way
+tcp     the same on a link that blocks UDP, for which the delay has no target
 crash   the speech that a crash of the browser's primary relay costs
 board   the speech that a busy board costs
 alert   the time from the emergency button to the sender's voice
@@ -90,7 +91,7 @@ class Testbed:
         stack: ExitStack,
         chromium: BrowserType,
         arguments: argparse.Namespace,
-        is_impaired: bool,
+        name: str,
     ) -> None:
         self.stack, self.chromium, self.arguments = stack, chromium, arguments
         self.directory = Path(
@@ -98,8 +99,13 @@ class Testbed:
         )
         self.cluster = stack.enter_context(run_cluster(self.directory / "cluster"))
         self.prefixes: list[list[str]] = [[], []]
-        if is_impaired:
-            self.prefixes = [stack.enter_context(run_impaired_link(index)) for index in range(4)]
+        self.blocks_udp = name == "tcp"
+        if name in ["link", "page", "tcp"]:
+            links = (
+                run_impaired_link(index, blocks_udp=self.blocks_udp and index == BROWSER)
+                for index in range(4)
+            )
+            self.prefixes = [stack.enter_context(link) for link in links]
         self.sound = stack.enter_context(run_sound_server(len(self.prefixes)))
         self.speech = np.concatenate(load_utterances())
         create_account(self.cluster, ACCOUNT)
@@ -245,15 +251,20 @@ def measure_page(testbed: Testbed) -> Iterator[Result]:
             )
             duration_s = round(time.monotonic() - started_at, 1)
             phone.page.keyboard.up("F8")
+        # With TCP impaired, the size includes retransmissions.
+        is_small = size < MAX_FIRST_LOAD_SIZE or testbed.blocks_udp
         yield {
             "heard_after_s": duration_s,
             "first_load_bytes": size,
-            "passed": duration_s < MAX_ENROLMENT_S and size < MAX_FIRST_LOAD_SIZE,
+            "passed": duration_s < MAX_ENROLMENT_S and is_small,
         }
         time.sleep(2)
         for direction in DIRECTIONS:
             result = testbed.measure_burst(phone, direction, testbed.arguments.duration_s)
-            yield result | {"passed": is_audible(result) and result["p95_ms"] < MAX_DELAY_MS}
+            is_on_time = is_audible(result) and result["p95_ms"] < MAX_DELAY_MS
+            yield result | {
+                "passed": result["matched_percent"] > 0 if testbed.blocks_udp else is_on_time
+            }
         phone.page.close()
 
 
@@ -385,6 +396,7 @@ def measure_hidden_tabs(
 MEASUREMENTS: dict[str, Callable[[Testbed], Iterator[Result]]] = {
     "link": measure_link,
     "page": measure_page,
+    "tcp": measure_page,
     "crash": measure_crash,
     "board": measure_board,
     "alert": measure_emergency,
@@ -410,9 +422,7 @@ def main() -> None:
     unshare_network()
     for name in arguments.only:
         with sync_playwright() as playwright, ExitStack() as stack:
-            testbed = Testbed(
-                stack, playwright.chromium, arguments, is_impaired=name in ["link", "page"]
-            )
+            testbed = Testbed(stack, playwright.chromium, arguments, name)
             for result in MEASUREMENTS[name](testbed):
                 print(json.dumps({"name": name, **result}), flush=True)
                 has_passed &= result["passed"]

@@ -58,6 +58,10 @@ def block_udp(nodes, peers, invert_peers=False):
     )
 
 
+def block_tcp(nodes):
+    return filter_packets([f"tcp dport {format_ports(nodes)} drop"])
+
+
 def block_web_transport(relays):
     """Drops the datagrams of each port that uses a gateway's connection id, in a short or a long
     header. Those of native headsets pass, as do a gateway's own to its relay."""

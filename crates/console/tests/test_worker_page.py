@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 import pytest
 from conftest import is_cluster_healthy
 from console_page import PHONE
-from faults import block_web_transport
+from faults import block_tcp, block_web_transport
 from local_cluster import pause_processes, run_cluster, run_process, wait_until
 from playwright.sync_api import expect
 from stations import (
@@ -190,6 +190,14 @@ def test_resumes_with_no_control_node_and_without_the_relay_that_served_it(
         phone.wait_until_ready(crew.other_channel)
         phone.page.locator(".channel").click()
         phone.click_button(crew.channel)
+        phone.wait_until_ready(crew.channel)
+        check_speech(phone, sound, native)
+
+
+def test_resumes_while_no_relay_serves_https(phone, sound, crew, native, relays):
+    wait_until(lambda: phone.get_status()["standby"])
+    with block_tcp(relays):
+        phone.page.reload()
         phone.wait_until_ready(crew.channel)
         check_speech(phone, sound, native)
 
@@ -500,6 +508,16 @@ def test_a_guest_needs_only_a_public_certificate_and_no_control_node(
         check_speech(phone, sound, native)
         cluster.run_ctl("guest", "remove", "Lorry 7")
         expect(phone.heading).to_have_text("Your access has ended")
+
+
+def test_a_guests_access_expires(cluster, open_page, crew):
+    options = [f"--channel={crew.channel}", "--expires=20s"]
+    phone = open_page(cluster.run_ctl("guest", "add", f"Mate {crew.suffix}", *options)["url"])
+    phone.wait_until_ready(crew.channel)
+    expect(phone.heading).to_have_text("Your access has ended")
+    phone.click_button("Try again")
+    expect(phone.talk_button).to_contain_text("Cannot talk")
+    expect(phone.heading).to_have_text("Your access has ended")
 
 
 def test_follows_a_rotation_of_the_ca(tmp_path, browser, open_page, sound):

@@ -1,7 +1,7 @@
 // The page's headset: it redeems the link, stores what must survive a reload, and has itself renewed.
 
 import { HeadsetWorker, MAX_TICK_INTERVAL_MS } from "../voice/headset.js";
-import { loadEvacuationMessage, storeEnrolment, storeEvacuationMessage } from "./storage.js";
+import { loadCached, storeCached, storeEnrolment } from "./storage.js";
 
 const CHECK_INTERVAL_MS = 3_600_000;
 /** Spreads the checks of pages that start together. */
@@ -84,8 +84,10 @@ export class PageClient extends HeadsetWorker {
         this.#storeChanges({ grant: message.grant });
         break;
       case "evacuation_message_changed":
-        // One that is not stored is downloaded again.
-        storeEvacuationMessage(message.message).catch(() => {});
+        storeCached("evacuationMessage", message.message);
+        break;
+      case "hashes_changed":
+        storeCached("certificateHashes", message.hashes);
         break;
       case "check_requested":
         this.#requestCheck();
@@ -103,11 +105,14 @@ export class PageClient extends HeadsetWorker {
   /** @param {string} certificateRequest */
   async #startHeadset(certificateRequest) {
     const grant = this.#enrolment.grant ?? (await this.#redeemToken(certificateRequest));
-    const evacuationMessage = await loadEvacuationMessage().catch(() => undefined);
+    const [evacuationMessage, hashes] = [
+      await loadCached("evacuationMessage"),
+      await loadCached("certificateHashes"),
+    ];
     if (this.isStopped) return;
     if (!grant) return this.#observer.handleRefusal("link_refused");
     this.grant = JSON.parse(grant);
-    this.postMessage({ type: "grant", grant, state: this.#enrolment.state, evacuationMessage });
+    this.postMessage({ type: "grant", grant, state: this.#enrolment.state, evacuationMessage, hashes });
     this.#nextCheckAt = performance.now() + Math.random() * MAX_FIRST_CHECK_DELAY_MS;
     await this.devices.connectWorker();
   }

@@ -41,6 +41,8 @@ export async function prepareStoredCopy() {
 /** A reload then starts the new version. */
 export const hasUpdate = () => !!(registration?.active && registration.waiting);
 
+export const hasStoredCopy = () => !!registration?.active;
+
 export const canInstall = () => !!installPrompt;
 
 export function installPage() {

@@ -89,12 +89,19 @@ class Relay {
 export class RelayPaths {
   /** @type {Map<string, Relay>} By address. */
   relays = new Map();
+  /** @type {Record<string, string[]>} By address. They last for days, and so outlive a failure of HTTPS. */
+  #hashes = {};
   #tunnels;
   #handleFragment;
+  #storeHashes;
 
-  /** @param {(address: string, fragment: Uint8Array) => void} handleFragment */
-  constructor(handleFragment) {
+  /**
+   * @param {(address: string, fragment: Uint8Array) => void} handleFragment
+   * @param {(hashes: Record<string, string[]>) => void} storeHashes
+   */
+  constructor(handleFragment, storeHashes) {
     this.#handleFragment = handleFragment;
+    this.#storeHashes = storeHashes;
     this.#tunnels = new Tunnels(handleFragment, (address) => this.#probeRelay(address));
   }
 
@@ -109,6 +116,11 @@ export class RelayPaths {
     }
   }
 
+  /** @param {Record<string, string[]>} hashes The last argument of `storeHashes`. */
+  restoreHashes(hashes) {
+    this.#hashes = Object.fromEntries(Object.entries(hashes).filter(([address]) => this.relays.has(address)));
+  }
+
   listRelaysOnTcp() {
     return [...this.relays.values()].filter((relay) => relay.isOnTcp()).map(({ name }) => name);
   }
@@ -121,7 +133,11 @@ export class RelayPaths {
     const relay = this.relays.get(address);
     if (!relay) return;
     if (!this.#tunnels.findTunnel(address))
-      this.#tunnels.updateRelay({ address, is_reachable: false, certificate_hashes: [] });
+      this.#tunnels.updateRelay({
+        address,
+        is_reachable: false,
+        certificate_hashes: this.#hashes[address] ?? [],
+      });
     this.#tunnels.sendFragment(address, fragment);
     if (this.#tunnels.findTunnel(address)?.isWorking()) {
       relay.blockedSince = Infinity;
@@ -157,6 +173,8 @@ export class RelayPaths {
     if (isFirstAnswer) relay.blockedSince = performance.now();
     const hashes = (HAS_WEB_TRANSPORT && answer?.certificate_hashes) || [];
     this.#tunnels.updateRelay({ address, is_reachable: !!answer, certificate_hashes: hashes });
+    if (hashes.length && String(hashes) !== String(this.#hashes[address]))
+      this.#storeHashes(Object.assign(this.#hashes, { [address]: hashes }));
     this.#tunnels.dialIfDue(address);
     this.#fallBackIfDue(relay);
     // The engine may send nothing more until its handshake times out.

@@ -1,7 +1,7 @@
 // The channel list, the menu and the sign-in form.
 
 import { createButton, createElement } from "../dom.js";
-import { canInstall, hasUpdate, installPage } from "./installation.js";
+import { canInstall, hasStoredCopy, hasUpdate, installPage } from "./installation.js";
 import { listChannels } from "./notices.js";
 import { getStatus, sendCommand, session } from "./session.js";
 import { LANGUAGES, getText, language } from "./texts.js";
@@ -86,6 +86,7 @@ export function showMenu({ selectLanguage, turnOff }) {
     hasUpdate() && createMenuButton("update", () => location.reload()),
     createMenuButton("turn_off", turnOff),
     createElement("p", {}, getText("locked_phone")),
+    !hasStoredCopy() && createElement("p", {}, getText("no_stored_copy")),
   );
 }
 

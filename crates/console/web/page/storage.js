@@ -8,9 +8,9 @@
  * @property {Uint8Array} [state] The engine's.
  */
 /** @typedef {"current" | "pending"} Slot A pending enrolment keeps its key, with which a lost answer can be repeated. */
+/** @typedef {{evacuationMessage: Uint8Array, certificateHashes: Record<string, string[]>}} Cache What a relay can send again. */
 
 const STORE_NAME = "headset";
-const MESSAGE_KEY = "evacuation message";
 
 /** @type {Promise<IDBDatabase> | undefined} */
 let database;
@@ -52,12 +52,16 @@ export const loadEnrolment = (slot) => runTransaction("readonly", (store) => sto
 export const storeEnrolment = (slot, enrolment) =>
   runTransaction("readwrite", (store) => store.put(enrolment, slot));
 
-/** @type {() => Promise<Uint8Array | undefined>} */
-export const loadEvacuationMessage = () => runTransaction("readonly", (store) => store.get(MESSAGE_KEY));
+/**
+ * Resolves to nothing after a failure too.
+ * @type {<Key extends keyof Cache>(key: Key) => Promise<Cache[Key] | undefined>}
+ */
+export const loadCached = (key) =>
+  runTransaction("readonly", (store) => store.get(key)).catch(() => undefined);
 
-/** @type {(message: Uint8Array | undefined) => Promise<unknown>} */
-export const storeEvacuationMessage = (message) =>
-  runTransaction("readwrite", (store) => store.put(message, MESSAGE_KEY));
+/** @type {<Key extends keyof Cache>(key: Key, value: Cache[Key]) => void} */
+export const storeCached = (key, value) =>
+  void runTransaction("readwrite", (store) => store.put(value, key)).catch(() => {});
 
 /**
  * Returns the pending enrolment of `token`, which is stored.

@@ -214,6 +214,10 @@ const TEXTS = {
     "Keep this page open. A locked phone may not hear, talk or sound an evacuation.",
     "Hold siden åben. En låst telefon kan måske ikke høre, tale eller varsle en evakuering.",
   ],
+  no_stored_copy: [
+    "This browser cannot store the page, perhaps because it does not trust the certificate. One server's failure can then stop voice.",
+    "Browseren kan ikke gemme siden, måske fordi den ikke stoler på certifikatet. En fejl på én server kan så stoppe talen.",
+  ],
   close: ["Close", "Luk"],
 };
 

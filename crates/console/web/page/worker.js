@@ -9,7 +9,7 @@ const PATH_REPORT_INTERVAL_MS = 250;
 const CHECK_TIMEOUT_MS = 8000;
 const HTTP_FORBIDDEN = 403;
 
-const paths = new RelayPaths(handleFragment);
+const paths = new RelayPaths(handleFragment, (hashes) => postMessage({ event: "hashes_changed", hashes }));
 const moduleLoad = initializeModule();
 /** @type {DeviceKey} */
 let key;
@@ -54,8 +54,9 @@ listenForMessages({
     ]);
     announceKey((key = DeviceKey.fromSigner(new Uint8Array(publicKey), signer)));
   },
-  grant({ grant, state, evacuationMessage }) {
+  grant({ grant, state, evacuationMessage, hashes }) {
     updatePaths(grant);
+    paths.restoreHashes(hashes ?? {});
     startHeadset(key, grant, state, {
       sendFragment: (relay, fragment) => paths.sendFragment(relay, fragment),
       writeGrant(newGrant) {

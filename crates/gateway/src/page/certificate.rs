@@ -20,7 +20,7 @@ const FILE_NAME: &str = "page-certificate.json";
 /// A certificate lasts for a year. This interval follows a new CA or host.
 const RENEWAL_INTERVAL: Duration = Duration::from_hours(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(super) struct PageCertificate {

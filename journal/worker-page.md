@@ -18,6 +18,7 @@ Only the chosen options were built, unless a figure says otherwise.
 | Blocked UDP | A WebSocket to the same relay, with the same fragments and limits. Each end drops what has queued for about 200 ms | TURN: another server, and WebRTC's stack for nothing else |
 | A closed page | Lost. Only **Turn voice off** is a planned departure | The console's departure at `pagehide`: a phone also fires that event when it discards a page |
 | A headset's button | Click to start and to stop, for at most 30 s. Only "play" starts | A toggle on either action: unplugging a headset reports "pause", which would open the microphone |
+| Updates | Each version has a cache of its own. The oldest answers, and a navigation deletes all but the newest | Activating a waiting service worker at the page's start. It was built first: Chromium took over 3 s to activate it, by when the old page was loading its Worker, and one run in two hung |
 | Revocation | Two refused checks in a row, with no link. The key is kept | One refusal: a relay that was itself removed gets the same answer |
 
 A browser without cross-origin isolation, such as Android's WebView, is refused before its token is spent. A second, weaker key store for it would have tied the enrolment to a QR scanner's built-in browser.

@@ -8,7 +8,8 @@ use std::os::unix::net::{self, UnixDatagram};
 use rand::seq::SliceRandom;
 
 /// Below Linux's ephemeral range, so that no client socket takes the port of a stopped node.
-pub const DEFAULT_PORT_RANGE: RangeInclusive<u16> = 10_000..=32_767;
+/// Browsers refuse port 10,080.
+pub const DEFAULT_PORT_RANGE: RangeInclusive<u16> = 10_081..=32_767;
 
 /// Allocates distinct addresses whose port is free for both UDP and TCP. Until it is dropped, no
 /// allocator of any process returns them again, even while their node is down.

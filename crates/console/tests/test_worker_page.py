@@ -4,6 +4,7 @@ import gzip
 import json
 import os
 import re
+import select
 import signal
 import subprocess
 import time
@@ -17,7 +18,7 @@ import pytest
 from conftest import is_cluster_healthy
 from console_page import PHONE
 from faults import block_tcp, block_web_transport
-from local_cluster import pause_processes, run_cluster, run_process, wait_until
+from local_cluster import QUAYVOX, pause_processes, run_cluster, run_process, wait_until
 from playwright.sync_api import expect
 from stations import (
     BROWSER,
@@ -461,8 +462,10 @@ def create_certificate(stem, *options):
 
 
 def restart_relay(stack, relay):
-    os.kill(relay["pid"], signal.SIGKILL)
-    wait_until(lambda: not Path(f"/proc/{relay['pid']}/fd/0").exists())
+    # It becomes readable once every thread has ended, and so has released the port and the disk.
+    with open(os.pidfd_open(relay["pid"]), "rb") as process_file:
+        os.kill(relay["pid"], signal.SIGKILL)
+        select.select([process_file], [], [])
     relay["pid"] = stack.enter_context(run_process(*relay["command"])).pid
 
 
@@ -518,6 +521,32 @@ def test_a_guests_access_expires(cluster, open_page, crew):
     phone.click_button("Try again")
     expect(phone.talk_button).to_contain_text("Cannot talk")
     expect(phone.heading).to_have_text("Your access has ended")
+
+
+def test_a_new_version_starts_at_a_reload_and_not_before(tmp_path, browser, open_page, sound):
+    read_texts = "async () => (await fetch('/page/texts.js')).text()"
+    with ExitStack() as stack:
+        cluster = stack.enter_context(run_own_cluster(tmp_path))
+        launch = launch_voice_browser(browser.browser_type, cluster, sound.get_environment(BROWSER))
+        url = cluster.run_ctl("user", "enrol", "driver", "--browser")["url"]
+        phone = open_page(url, stack.enter_context(launch))
+        phone.wait_until_ready("gate")
+        relay, binary = find_serving_relay(cluster, url), tmp_path / "quayvox"
+        stack.callback(binary.unlink)
+        binary.write_bytes(
+            Path(QUAYVOX).read_bytes().replace(b'["Hold to talk"', b'["Push to talk"')
+        )
+        binary.chmod(0o700)
+        relay["command"][0] = binary
+        restart_relay(stack, relay)
+        update = "async () => (await navigator.serviceWorker.ready).update().catch(() => {})"
+        has_update = "async () => (await import('/page/installation.js')).hasUpdate()"
+        wait_until(lambda: [phone.page.evaluate(update), phone.page.evaluate(has_update)][1])
+        assert "Hold to talk" in phone.page.evaluate(read_texts)
+        phone.click_button("Menu")
+        phone.click_button("Restart with the new version")
+        expect(phone.talk_button).to_contain_text("Push to talk")
+        assert len(phone.page.evaluate("caches.keys()")) == 1
 
 
 def test_follows_a_rotation_of_the_ca(tmp_path, browser, open_page, sound):

@@ -1,29 +1,45 @@
-// Keeps one version of the page's files, so that it starts while the relay that served it is down.
-// The relay prepends `self.release`.
+// Stores the page's files, so that it starts while the relay that served it is down. The relay prepends
+// `self.release`, whose version makes a browser install this script again.
+//
+// Each installation fills a cache of its own. The oldest cache answers, and only a navigation deletes
+// caches, so a running page never loads a file of another version.
 
 const scope = /** @type {any} */ (self);
-/** @type {{version: string, paths: string[]}} */
-const { version, paths } = scope.release;
 
-async function deleteOtherVersions() {
-  for (const name of await caches.keys()) if (name !== version) await caches.delete(name);
-  await scope.clients.claim();
+async function storeRelease() {
+  const name = crypto.randomUUID();
+  try {
+    // It stores all files or none.
+    await (await caches.open(name)).addAll(scope.release.paths);
+  } catch (error) {
+    await caches.delete(name);
+    throw error;
+  }
+  await scope.skipWaiting();
+}
+
+async function deleteOldReleases() {
+  let hasNewerRelease = false;
+  for (const cacheName of (await caches.keys()).reverse()) {
+    if (hasNewerRelease) await caches.delete(cacheName);
+    else hasNewerRelease = !!(await caches.match("/", { cacheName }));
+  }
 }
 
 /** @param {Request} request */
 async function findResponse(request) {
-  return (await caches.match(request, { cacheName: version, ignoreSearch: true })) ?? fetch(request);
+  if (request.mode === "navigate") await deleteOldReleases();
+  return (await caches.match(request, { ignoreSearch: true })) ?? fetch(request);
 }
 
 /** @typedef {{request: Request} & Record<"waitUntil" | "respondWith", (result: Promise<unknown>) => void>} WorkerEvent */
 /** @type {Record<string, (event: WorkerEvent) => unknown>} */
 const LISTENERS = {
-  install: (event) => event.waitUntil(caches.open(version).then((cache) => cache.addAll(paths))),
-  activate: (event) => event.waitUntil(deleteOtherVersions()),
-  message: () => scope.skipWaiting(),
+  install: (event) => event.waitUntil(storeRelease()),
+  activate: (event) => event.waitUntil(scope.clients.claim()),
   fetch(event) {
     const { origin, pathname } = new URL(event.request.url);
-    if (origin === location.origin && paths.includes(pathname))
+    if (origin === location.origin && event.request.method === "GET" && pathname !== "/gateway")
       event.respondWith(findResponse(event.request));
   },
 };

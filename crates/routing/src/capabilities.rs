@@ -66,7 +66,9 @@ const CONSOLE: Capabilities =
     Capabilities { is_worn: false, hears_evacuations: false, is_enrollable: false, ..STANDARD };
 const EXTERNAL: Capabilities =
     Capabilities { safety_access: SafetyAccess::None, is_staff: false, ..STANDARD };
-const HOSTED: Capabilities = Capabilities { is_worn: false, is_enrollable: false, ..EXTERNAL };
+/// A siren would drown a call to the fire brigade, and must not go out on marine VHF.
+const HOSTED: Capabilities =
+    Capabilities { is_worn: false, hears_evacuations: false, is_enrollable: false, ..EXTERNAL };
 
 impl Profile {
     pub const fn get_capabilities(self) -> Capabilities {
@@ -74,8 +76,7 @@ impl Profile {
             Self::Standard => STANDARD,
             Self::Page => Capabilities { safety_access: SafetyAccess::Listen, ..STANDARD },
             Self::Guest => Capabilities { sees_directory: false, is_confined: true, ..EXTERNAL },
-            Self::Line => HOSTED,
-            Self::Announcement => Capabilities { hears_evacuations: false, ..HOSTED },
+            Self::Line | Self::Announcement => HOSTED,
         }
     }
 

@@ -1,4 +1,4 @@
-//! Makes some online users guests, and gives some a worker's page as their first headset.
+//! Makes some online users guests or lines, and gives some a worker's page as their first headset.
 
 use quayvox_routing::Profile;
 
@@ -7,7 +7,7 @@ use crate::random::is_in_share;
 use crate::scenario::Scenario;
 
 impl Population {
-    /// A guest keeps only its first channel that is not safety-critical, and has one headset. Each
+    /// A guest or line keeps only its first channel that is not safety-critical, and has one headset. Each
     /// channel keeps two members.
     pub(super) fn assign_profiles(&mut self, scenario: &Scenario) {
         let config = scenario.population;
@@ -15,6 +15,8 @@ impl Population {
             let is_chosen = |purpose, percent| is_in_share(scenario.seed, purpose, index, percent);
             if is_chosen("guest", config.guest_percent) && self.try_confine_user(index) {
                 self.users[index].profile = Profile::Guest;
+            } else if is_chosen("line", config.line_percent) && self.try_confine_user(index) {
+                self.users[index].profile = Profile::Line;
             } else if is_chosen("page", config.page_percent) {
                 self.users[index].profile = Profile::Page;
             }

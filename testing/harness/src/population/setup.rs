@@ -39,7 +39,7 @@ impl Population {
             let (name, dispatcher, profile) =
                 (user.name.clone(), user.dispatcher, user.profile.into());
             operations.push(match user.profile {
-                Profile::Guest => {
+                Profile::Guest | Profile::Line => {
                     AddExternalUser { name, site, profile, expires_at_ms: None }.into()
                 }
                 _ => AddUser { name, site, dispatcher, number: None }.into(),

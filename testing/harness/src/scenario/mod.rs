@@ -108,6 +108,9 @@ pub struct PopulationConfig {
     /// Online users who are guests.
     #[serde(default)]
     pub guest_percent: f64,
+    /// Online users who are a bridge's lines.
+    #[serde(default)]
+    pub line_percent: f64,
     #[serde(default)]
     pub site_skew: f64,
     #[serde(default)]

@@ -159,6 +159,7 @@ impl Scenario {
         )?;
         section.check_range("page_percent", population.page_percent, 0.0..=100.0)?;
         section.check_range("guest_percent", population.guest_percent, 0.0..=100.0)?;
+        section.check_range("line_percent", population.line_percent, 0.0..=100.0)?;
         section.check_range("site_skew", population.site_skew, 0.0..=MAX_SKEW)?;
         section.check_range(
             "clock_drift_ppm",

@@ -203,8 +203,11 @@ fn check_scenario(scenario: &Scenario, options: &LoadtestOptions) -> anyhow::Res
         "--cluster cannot impair the links between existing servers; remove [network.wan]"
     );
     ensure!(
-        scenario.population.page_percent + scenario.population.guest_percent == 0.0,
-        "page_percent and guest_percent need `quayvox simulate`"
+        scenario.population.page_percent
+            + scenario.population.guest_percent
+            + scenario.population.line_percent
+            == 0.0,
+        "page_percent, guest_percent and line_percent need `quayvox simulate`"
     );
     for event in scenario.expand_events() {
         let name: &str = (&event.action).into();

@@ -28,8 +28,12 @@ pub fn check_emergency_route(
         matches!(span.right, Right::Listen(_))
             && model.iter_spans(listener.spec.id, span.right).next().is_some()
     });
-    if listener.spec.profile == Profile::Guest && listener.spec.id != sender {
-        return Err(format!("the listener is a guest, and the sender is {sender}"));
+    if matches!(listener.spec.profile, Profile::Guest | Profile::Line) && listener.spec.id != sender
+    {
+        return Err(format!(
+            "the listener is a {}, and the sender is {sender}",
+            listener.spec.profile
+        ));
     }
     if !(is_crew || listener.spec.dispatcher) {
         return Err(format!("the listener never shared a channel with sender {sender}"));

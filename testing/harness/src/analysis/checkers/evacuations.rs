@@ -30,6 +30,12 @@ pub fn check_evacuations(index: &HistoryIndex, violations: &mut Violations) {
     );
     for headset in &headsets {
         let mut report = |message| report(format!("user {} {message}", headset.spec.id));
+        if headset.spec.profile == quayvox_routing::Profile::Line {
+            let soundings = headset.record.evacuations.soundings.iter();
+            soundings
+                .for_each(|sounding| report(format!("is a line, and sounded {}", sounding.id)));
+            continue;
+        }
         check_soundings(index, headset, &mut report);
         for (ordered, times) in history.evacuations.iter().zip(&quiet_times) {
             if ordered.site == headset.spec.site {

@@ -13,6 +13,8 @@ PERSONAL_SITES = {DISPATCHER: "north", "Anna": "north", "Eva": "south", "Finn": 
 POOLED_USERS = ["Ben", "Cara", "Gus"]
 USERS = [*PERSONAL_SITES, *POOLED_USERS]
 DEVICES = ["A1", "A2"]
+# It is on no roster or staff list, keeps its name, calls no one, and gets no emergency.
+GUEST = "Hal (guest)"
 
 
 def get_initial_name(name):
@@ -24,9 +26,11 @@ def get_initial_name(name):
 class Routes:
     """The part of the state that a restore replaces."""
 
-    names: dict = field(default_factory=lambda: {name: name for name in USERS + CHANNELS})
+    names: dict = field(default_factory=lambda: {name: name for name in [*USERS, GUEST, *CHANNELS]})
     # None for a user with no channel.
-    channels: dict = field(default_factory=lambda: dict(zip(USERS, CHANNELS * 3, strict=False)))
+    channels: dict = field(
+        default_factory=lambda: dict(zip([*USERS, GUEST], CHANNELS * 3, strict=False))
+    )
     muted_users: set = field(default_factory=set)
     patched_channels: set = field(default_factory=set)
     numbers: dict = field(default_factory=lambda: {user: n for n, user in enumerate(USERS, 1)})
@@ -36,7 +40,7 @@ class Routes:
 class Model:
     routes: Routes = field(default_factory=Routes)
     # The user of each headset that has one.
-    holders: dict = field(default_factory=lambda: {user: user for user in PERSONAL_SITES})
+    holders: dict = field(default_factory=lambda: {user: user for user in [*PERSONAL_SITES, GUEST]})
     call_parties: tuple = ()
     # The users whose talk button is on the call, and on the emergency.
     call_talkers: tuple = ()
@@ -56,7 +60,11 @@ class Model:
 
     def has_alert(self, user):
         sender, channels = self.emergency_sender, self.routes.channels
-        return bool(sender) and (user == DISPATCHER or channels[user] == channels[sender])
+        return (
+            bool(sender)
+            and user != GUEST
+            and (user == DISPATCHER or channels[user] == channels[sender])
+        )
 
     def get_talk_target(self, user):
         if user in self.emergency_talkers:
@@ -102,7 +110,7 @@ class Model:
                 user in self.routes.muted_users,
                 self.find_headset(user) if user in POOLED_USERS else None,
             )
-            for user in USERS
+            for user in [*USERS, GUEST]
         }
 
 
@@ -134,6 +142,7 @@ class Workload:
     def __init__(self, random):
         self.random, self.model, self.backup, self.rename_count = random, Model(), Routes(), 0
         self.new_numbers = itertools.count(len(USERS) + 1)
+        self.emergency_senders = []
 
     def generate_round(self):
         """Yields each kind of operation. Calls and patches stay up during the later ones."""
@@ -187,6 +196,8 @@ class Workload:
         model = self.model
         if not model.call_parties:
             caller, callee = self.random.sample(self.list_unmuted_users(), 2)
+            if caller == GUEST:
+                caller, callee = callee, caller
             model.call_parties, model.call_talkers = (caller, callee), (caller,)
             yield Operation(model.find_headset(caller), ["call", model.routes.names[callee]])
         elif model.call_talkers != model.call_parties:
@@ -281,7 +292,7 @@ class Workload:
     def generate_shift_change(self):
         """One user replaces the crew of another channel, which then gets a roster of its own."""
         channels = self.model.routes.channels
-        user = self.random.choice(sorted(self.model.holders.values()))
+        user = self.random.choice(sorted(set(self.model.holders.values()) - {GUEST}))
         target = self.random.choice(sorted(set(CHANNELS) - {channels[user]}))
         previous_shift = [other for other in USERS if channels[other] == target]
         channels.update({**dict.fromkeys(previous_shift), user: target})
@@ -294,8 +305,10 @@ class Workload:
         """One sync renames someone, and replaces a pooled user by a new hire with the same name and
         badge. The leaver holds a device, if anyone does."""
         model, routes = self.model, self.model.routes
-        holders = [user for user in POOLED_USERS if model.find_headset(user)]
-        user, renamed = self.random.choice(holders or POOLED_USERS), self.random.choice(USERS)
+        # A sync holds a sender back for 60 s after the acknowledgement: less than two rounds.
+        users = [user for user in POOLED_USERS if user not in self.emergency_senders[-2:]]
+        holders = [user for user in users if model.find_headset(user)]
+        user, renamed = self.random.choice(holders or users), self.random.choice(USERS)
         self.remove_holder(model.find_headset(user))
         routes.muted_users.discard(user)
         routes.numbers[user], routes.channels[user] = next(self.new_numbers), None
@@ -314,6 +327,7 @@ class Workload:
         if {sender, DISPATCHER} & set(model.call_parties):
             yield from self.generate_hang_up()
         model.emergency_sender = sender
+        self.emergency_senders.append(sender)
         yield Operation(headset, ["emergency"])
         for user in (DISPATCHER, sender):
             model.emergency_talkers += (user,)

@@ -1,5 +1,5 @@
-"""Calls, patches, emergency voice, pooled devices, restores, renames, shift changes and syncs of
-people, under random faults.
+"""Calls, patches, emergency voice, pooled devices, a guest, restores, renames, shift changes and
+syncs of people, under random faults.
 
 Everyone talks throughout. Each operation meets its own faults, and these checks follow:
 
@@ -77,6 +77,10 @@ class Run:
         for channel in hearing_model.CHANNELS:
             cluster.run_ctl("channel", "add", channel)
         for user, channel in self.model.routes.channels.items():
+            if user == hearing_model.GUEST:
+                cluster.run_ctl("guest", "add", user, "--channel", channel, "--expires", "30d")
+                self.headsets[user] = cluster.create_headset(user, site="south")
+                continue
             options = ["--number", str(self.model.routes.numbers[user])]
             if site := hearing_model.PERSONAL_SITES.get(user):
                 options += ["--site", site] + ["--dispatcher"] * (user == hearing_model.DISPATCHER)

@@ -17,7 +17,7 @@ pub struct DeviceListQuery {
     /// Only the devices that need attention.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub attention: bool,
-    /// Lists personal headsets instead: one entry for each user who has any, with the latest report.
+    /// Lists personal headsets instead: one entry for each employee who has any, with the latest report.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub personal: bool,
 }

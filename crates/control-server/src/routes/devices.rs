@@ -33,17 +33,19 @@ async fn list_devices(
         (&state.snapshot, build_filter(&state.snapshot, &ListQuery { search, site, stale })?);
     let users = snapshot.iter_users(if personal { UserKind::Person } else { UserKind::Device });
     let users = users.filter(|user| user.line.is_none());
-    let devices = users.filter(|user| !personal || !user.headsets.is_empty()).filter(|device| {
-        let holder = device.holder.map(|id| &snapshot.users[&id]);
-        let site = device.site.and_then(|id| snapshot.topology.sites.get(&id));
-        let texts = [
-            Some(&device.name),
-            site.map(|site| &site.name),
-            holder.map(|holder| &holder.name),
-            holder.map_or(device.number.as_ref(), |holder| holder.number.as_ref()),
-        ];
-        texts.into_iter().flatten().any(|text| is_match(text, device.site))
-    });
+    let devices = users
+        .filter(|user| !personal || user.is_employee() && !user.headsets.is_empty())
+        .filter(|device| {
+            let holder = device.holder.map(|id| &snapshot.users[&id]);
+            let site = device.site.and_then(|id| snapshot.topology.sites.get(&id));
+            let texts = [
+                Some(&device.name),
+                site.map(|site| &site.name),
+                holder.map(|holder| &holder.name),
+                holder.map_or(device.number.as_ref(), |holder| holder.number.as_ref()),
+            ];
+            texts.into_iter().flatten().any(|text| is_match(text, device.site))
+        });
     let details = devices.map(|device| describe_device(&state, device));
     let details = details.filter(|device| !attention || !device.attention.is_empty());
     Ok(block_in_place(|| Json(Vec::from_iter(details)).into_response()))

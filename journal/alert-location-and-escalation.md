@@ -40,3 +40,5 @@ None had a false alarm or a violation. The senders do not move there, and a slow
 
 The result is a flag that merges by "or", so a later change of the timeout takes nothing back. The log gets it with the acknowledgement, because an entry of its own could not be written during a rolling upgrade.
 An alert that has waited out an outage escalates on arrival.
+
+A quarter of the random scenarios have a timeout of 1 to 3 s, and two alerts that no one answers. A relay that keeps an escalated alert from other sites fails 8 of seeds 1 to 100.

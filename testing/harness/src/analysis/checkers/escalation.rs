@@ -22,11 +22,15 @@ pub fn check_escalations(history: &History, violations: &mut Violations) {
         && history.headsets.iter().all(|headset| headset.power_offs.is_empty())
     {
         let tolerance = EARLY_TOLERANCE + Duration::from_micros(history.clock_error_us);
+        let mut first_presses = BTreeMap::new();
         for (user, record) in records() {
-            for event in record.escalations.iter().filter(|event| event.sender == user) {
-                if !record.presses.iter().any(|time| *time + timeout <= event.time + tolerance) {
-                    report(format!("alert {} escalated before its timeout", event.id));
-                }
+            // A user's second headset has no press.
+            first_presses.extend(record.presses.first().map(|time| (user, *time)));
+        }
+        for event in records().flat_map(|(_, record)| &record.escalations) {
+            let pressed_at = first_presses.get(&event.sender);
+            if pressed_at.is_none_or(|time| event.time + tolerance < *time + timeout) {
+                report(format!("alert {} escalated before its timeout", event.id));
             }
         }
     }

@@ -100,5 +100,5 @@ async fn read_outbox(
     server: Anonymous,
     Query(cursor): Query<OutboxCursor>,
 ) -> Response {
-    Json(server.webhooks.read_page(cursor)).into_response()
+    Json(server.webhooks.read_page(&server.control.get_state().status, cursor)).into_response()
 }

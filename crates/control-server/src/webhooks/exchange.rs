@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use quayvox_api::{Client, Request};
+use quayvox_control::Status;
 use quayvox_node::{Credentials, build_client_config};
 use quayvox_routing::{NodeId, Role};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ use crate::Server;
 const FETCH_INTERVAL: Duration = Duration::from_millis(250);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PAGE_LENGTH: usize = 1000;
+/// Nodes that start together must find each other, or each would post the backlog.
+const MIN_STARTUP_DURATION: Duration = Duration::from_secs(1);
 
 /// How much of a node's outbox another has.
 #[derive(Clone, Copy, Default, Serialize, Deserialize, utoipa::IntoParams)]
@@ -33,12 +36,37 @@ pub struct OutboxCursor {
 pub struct OutboxPage {
     records: Vec<Record>,
     next: OutboxCursor,
+    report: PeerReport,
+}
+
+/// The least one posts first: the leader, and then the nodes of lower ids.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Precedence {
+    is_follower: bool,
+    is_recovering: bool,
+    node: NodeId,
+}
+
+impl Precedence {
+    pub fn from_status(status: &Status) -> Self {
+        Self {
+            is_follower: !status.is_leader(),
+            is_recovering: status.is_recovering,
+            node: status.node,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PeerReport {
+    /// `None` if the node knows no webhook.
+    pub precedence: Option<Precedence>,
     /// Why the node's own attempts fail, by the webhook's id.
-    errors: BTreeMap<String, String>,
+    pub errors: BTreeMap<String, String>,
 }
 
 impl super::Webhooks {
-    pub fn read_page(&self, cursor: OutboxCursor) -> OutboxPage {
+    pub fn read_page(&self, status: &Status, cursor: OutboxCursor) -> OutboxPage {
         let outbox = &self.lock_state().outbox;
         let mut index = if cursor.run == self.run { cursor.index } else { 0 };
         let records = outbox.iter_records(index).take(MAX_PAGE_LENGTH).map(|(record, next)| {
@@ -47,12 +75,10 @@ impl super::Webhooks {
         });
         let errors = (outbox.receivers.iter())
             .filter_map(|(id, receiver)| Some((id.clone(), receiver.queue.get_error()?.into())));
-        let records = records.collect();
-        OutboxPage {
-            records,
-            next: OutboxCursor { run: self.run, index },
-            errors: errors.collect(),
-        }
+        let precedence = (!outbox.receivers.is_empty()).then(|| Precedence::from_status(status));
+        let (records, report) =
+            (records.collect(), PeerReport { precedence, errors: errors.collect() });
+        OutboxPage { records, next: OutboxCursor { run: self.run, index }, report }
     }
 }
 
@@ -86,7 +112,7 @@ impl Peer {
             page.records
                 .into_iter()
                 .for_each(|record| state.outbox.merge_record(now, time_ms, record));
-            state.peer_errors.insert(self.node, page.errors);
+            state.peer_reports.insert(self.node, page.report);
             self.cursor = page.next;
             if is_last {
                 self.client = Some(client);
@@ -98,6 +124,7 @@ impl Peer {
 
 pub(super) async fn fetch_periodically(server: Arc<Server>, credentials_path: PathBuf) {
     let mut peers = BTreeMap::<SocketAddr, Peer>::new();
+    let started_at = Instant::now();
     loop {
         tokio::time::sleep(FETCH_INTERVAL).await;
         let state = server.control.get_state();
@@ -116,12 +143,12 @@ pub(super) async fn fetch_periodically(server: Arc<Server>, credentials_path: Pa
         join_all(peers.iter_mut().map(|(address, peer)| async move {
             if let Err(error) = peer.fetch_records(server, *address, credentials_path).await {
                 tracing::debug!(%address, "cannot fetch the outbox of webhooks: {error:#}");
-                server.webhooks.lock_state().peer_errors.remove(&peer.node);
+                server.webhooks.lock_state().peer_reports.remove(&peer.node);
             }
         }))
         .await;
         let mut state = server.webhooks.lock_state();
-        state.peer_errors.retain(|node, _| peers.values().any(|peer| peer.node == *node));
-        state.has_asked_peers = true;
+        state.peer_reports.retain(|node, _| peers.values().any(|peer| peer.node == *node));
+        state.has_asked_peers = started_at.elapsed() >= MIN_STARTUP_DURATION;
     }
 }

@@ -26,6 +26,7 @@ use tokio::task::block_in_place;
 
 use self::events::{Event, EventSource};
 pub use self::exchange::OutboxCursor;
+use self::exchange::{PeerReport, Precedence};
 use self::outbox::{Outbox, Receiver};
 pub use self::post::{PostError, parse_url, redact_url};
 use crate::Server;
@@ -56,15 +57,21 @@ pub struct Webhooks {
 #[derive(Default)]
 struct DeliveryState {
     outbox: Outbox,
-    /// The `OutboxPage::errors` of each reachable node.
-    peer_errors: BTreeMap<NodeId, BTreeMap<String, String>>,
+    /// Of each node whose outbox this one can read, which Raft's reachability does not imply.
+    peer_reports: BTreeMap<NodeId, PeerReport>,
     /// Until then, the node may lack the receipts of the time for which it was down.
     has_asked_peers: bool,
 }
 
 impl DeliveryState {
+    /// Returns how many nodes post before this one.
+    fn compute_rank(&self, status: &Status) -> u32 {
+        let others = self.peer_reports.values().filter_map(|report| report.precedence);
+        others.filter(|other| *other < Precedence::from_status(status)).count() as u32
+    }
+
     fn find_peer_error(&self, webhook: &str) -> Option<&str> {
-        self.peer_errors.values().find_map(|errors| errors.get(webhook)).map(String::as_str)
+        self.peer_reports.values().find_map(|report| report.errors.get(webhook)).map(String::as_str)
     }
 
     /// Returns the number of pending events, and why they are.
@@ -94,24 +101,17 @@ impl DeliveryState {
         let mut attempts = Vec::new();
         for (id, Receiver { webhook, queue }) in &mut self.outbox.receivers {
             // Another node's attempt may still succeed, unless that node reports a failure.
-            let is_failing = self.peer_errors.values().any(|errors| errors.contains_key(id));
+            let is_failing =
+                self.peer_reports.values().any(|report| report.errors.contains_key(id));
             let delay =
                 TAKEOVER_STEP * rank + if is_failing { Duration::ZERO } else { POST_TIMEOUT };
             if self.has_asked_peers && (rank == 0 || queue.compute_stall(now) >= delay) {
-                let events = std::iter::from_fn(|| queue.start_attempt(now));
+                let events = std::iter::from_fn(|| queue.start_attempt(now, rank == 0));
                 attempts.extend(events.map(|event| (webhook.clone(), event)));
             }
         }
         attempts
     }
-}
-
-/// Returns how many reachable nodes post before this one: the leader, and then those of lower ids.
-fn compute_rank(status: &Status) -> u32 {
-    let get_key = |node, is_recovering| (Some(node) != status.leader, is_recovering, node);
-    let own_key = get_key(status.node, status.is_recovering);
-    let peers = status.peers.iter().filter(|peer| peer.is_reachable);
-    peers.filter(|peer| get_key(peer.node, peer.is_recovering) < own_key).count() as u32
 }
 
 impl Webhooks {
@@ -174,7 +174,7 @@ fn collect_events(
     is_status_due: bool,
 ) {
     let (now, time_ms) = (Instant::now(), state.clock.get_time().as_millisecond());
-    let is_primary = compute_rank(&state.status) == 0;
+    let is_primary = webhooks.lock_state().compute_rank(&state.status) == 0;
     let problems = (is_status_due && is_primary).then(|| state.build_status().problems);
     let delivery = &mut *webhooks.lock_state();
     delivery.outbox.set_webhooks(now, &state.webhooks);
@@ -196,7 +196,7 @@ async fn post_due_events(server: Arc<Server>) {
         server.webhooks.wakeup.notified().await;
         let state = server.control.get_state();
         clients.retain(|id, _| state.webhooks.find_webhook(id).is_some());
-        let rank = compute_rank(&state.status);
+        let rank = server.webhooks.lock_state().compute_rank(&state.status);
         let attempts = server.webhooks.lock_state().start_attempts(Instant::now(), rank);
         for (webhook, event) in attempts {
             let client = clients.get(&webhook.id).cloned();

@@ -84,18 +84,17 @@ impl DeliveryQueue {
         self.compute_wait(now).min(self.peer_delivery_at.map_or(Duration::MAX, |time| now - time))
     }
 
-    /// Pass each result to `finish_attempt`.
-    pub fn start_attempt(&mut self, now: Instant) -> Option<Arc<Event>> {
+    /// Pass each result to `finish_attempt`. If other nodes also skipped their delay for a new event,
+    /// all would find a recovered receiver at once, and post its whole backlog.
+    pub fn start_attempt(&mut self, now: Instant, is_primary: bool) -> Option<Arc<Event>> {
         while self.active_subjects.len() < MAX_CONCURRENT_COUNT {
-            let subject = match (self.due_subjects.pop_first(), &self.backoff) {
-                (Some((.., subject)), _) => subject,
-                (None, Some(backoff))
-                    if now < backoff.retry_at || !self.active_subjects.is_empty() =>
-                {
-                    return None;
-                }
-                (None, _) => self.failed_subjects.pop_front()?,
-            };
+            let is_delayed = (self.backoff.as_ref())
+                .is_some_and(|backoff| now < backoff.retry_at || !self.active_subjects.is_empty());
+            if is_delayed && (!is_primary || self.due_subjects.is_empty()) {
+                return None;
+            }
+            let due = self.due_subjects.pop_first().map(|(.., subject)| subject);
+            let subject = due.or_else(|| self.failed_subjects.pop_front())?;
             // The end of an active attempt queues its subject again.
             if let Some((event, _)) = self.events.get(&subject).and_then(VecDeque::front)
                 && self.active_subjects.insert(subject)

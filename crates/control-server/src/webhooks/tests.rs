@@ -100,10 +100,23 @@ fn another_node_posts_only_what_has_stalled() {
     run_attempts(&mut primary, (start, 0), |event| if event.subject == "1" { 200 } else { 500 });
     copy_records(&primary, &mut other, start + 12 * SECOND);
     assert!(run_attempts(&mut other, (start + 15 * SECOND, 1), |_| 200).is_empty());
-    other.peer_errors.insert(NodeId(1), [(WEBHOOK.into(), "refused".into())].into());
+    let errors = [(WEBHOOK.into(), "refused".into())].into();
+    other.peer_reports.insert(NodeId(1), PeerReport { precedence: None, errors });
     assert_eq!(run_attempts(&mut other, (start + 15 * SECOND, 1), |_| 200), ["emergency_raised-2"]);
     copy_records(&other, &mut primary, start + 15 * SECOND);
     assert_eq!(primary.describe_delivery(WEBHOOK), (0, None));
+}
+
+#[test]
+fn only_the_primary_skips_its_delay_for_a_new_event() {
+    for (rank, expected_count) in [(0, 2), (1, 0)] {
+        let start = Instant::now();
+        let (mut node, now) = (create_node(start), start + 20 * SECOND);
+        add_event(&mut node, start, Kind::EmergencyRaised, "1");
+        assert_eq!(run_attempts(&mut node, (now, rank), |_| 503).len(), 1);
+        add_event(&mut node, now, Kind::EmergencyRaised, "2");
+        assert_eq!(run_attempts(&mut node, (now, rank), |_| 200).len(), expected_count);
+    }
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub fn analyze(history: &History) -> Report {
     checkers::evacuations::check_evacuations(&index, &mut totals.violations);
     checkers::effect::check_effects(history, &index.model, &mut totals.violations);
     checkers::talk_channel::check_talk_channels(history, &index.model, &mut totals.violations);
-    checkers::recording::check_recording(history, &index.model, &mut totals.violations);
+    checkers::recording::check_recording(history, &mut totals.violations);
     checkers::versions::check_versions(history, &mut totals.violations);
     checkers::liveness::check_change_liveness(&index, &mut totals.violations);
     checkers::liveness::check_cell_liveness(history, &totals.by_time, &mut totals.violations);

@@ -1,11 +1,10 @@
-//! A played frame of a recorded channel is stored or marked as missing, no other channel's audio is
-//! stored, and no receipt counts a frame that was not played.
+//! A played frame of a recorded channel, an emergency or an evacuation is stored or marked as missing,
+//! no other audio is stored, and no receipt counts a frame that was not played.
 
 use std::collections::BTreeMap;
 
 use quayvox_routing::{ChannelId, UserId};
 
-use crate::analysis::model::{Right, RoutingModel};
 use crate::analysis::statistics::Violations;
 use crate::history::{BurstRecord, CaptureRun, DeviceKind, History, StoredBurst};
 use crate::report::ViolationKind::Recording;
@@ -16,19 +15,12 @@ const MAX_PLAY_DELAY_US: u64 = 500_000;
 /// A client may take this long to notice a failed earpiece.
 const MAX_DETECTION_US: u64 = 1_200_000;
 
-pub fn check_recording(history: &History, model: &RoutingModel, violations: &mut Violations) {
+pub fn check_recording(history: &History, violations: &mut Violations) {
     let Some(recording) = &history.recording else { return };
     let channels = &history.population.channels;
-    let is_recorded = |id| channels.iter().any(|channel| channel.id == id && channel.recorded);
-    // An emergency is recorded if a channel of its sender is. A scenario's groups may differ in that.
-    let is_always_recorded = channels.iter().all(|channel| channel.recorded);
-    let must_store = |id: ChannelId| is_recorded(id) || id.is_alert() && is_always_recorded;
-    let has_recorded_channel = |user| {
-        let mut spans = model.get_spans(user).iter();
-        spans.any(|span| matches!(span.right, Right::Listen(id) if is_recorded(id)))
+    let is_recorded = |id: ChannelId| {
+        id.is_alert() || channels.iter().any(|channel| channel.id == id && channel.recorded)
     };
-    let may_store =
-        |id: ChannelId| is_recorded(id) || id.get_alert_sender().is_some_and(has_recorded_channel);
     let mut streams = BTreeMap::<_, Vec<(usize, &StoredBurst)>>::new();
     for (index, burst) in recording.bursts.iter().enumerate() {
         streams.entry((burst.talker, burst.stream)).or_default().push((index, burst));
@@ -37,7 +29,7 @@ pub fn check_recording(history: &History, model: &RoutingModel, violations: &mut
     let mut played_counts = BTreeMap::<_, u32>::new();
     for listener in &history.headsets {
         for run in &listener.plays {
-            let (first, must_be_stored) = (run.first_stamp, must_store(run.first_stamp.channel));
+            let (first, must_be_stored) = (run.first_stamp, is_recorded(run.first_stamp.channel));
             let bursts = streams.get(&(first.talker, first.stream)).map_or(&[][..], |list| list);
             for (offset, played_at) in (0..).zip(run.iter_play_times()) {
                 let stamp = first.advance_sequence(offset);
@@ -69,7 +61,8 @@ pub fn check_recording(history: &History, model: &RoutingModel, violations: &mut
     for (index, burst) in recording.bursts.iter().enumerate() {
         if burst.has_audio
             && (!channels.iter().any(|channel| channel.recorded)
-                || captures.iter_runs(burst).any(|(_, run)| !may_store(run.first_stamp.channel)))
+                && captures.iter_runs(burst).next().is_none()
+                || captures.iter_runs(burst).any(|(_, run)| !is_recorded(run.first_stamp.channel)))
         {
             violations.record_violation(Recording, || {
                 format!("{burst:?} has audio of an unrecorded channel")

@@ -21,6 +21,9 @@ An all-clear from the console names what its dialog showed, so it cannot end a r
 Two sides of a partition can each start one. They are one incident: records of one kind that are both active, or that one order ended. Overlapping times were the first idea,
 but two nodes' clocks would then let a confirmation of the previous evacuation count in the next.
 
+Clients prefer a node with a majority, which is the wrong one for a site that is cut off: it logs the start, and no device hears it. So an answer says whether its node hears the site,
+and `ctl` and the console then look for one that does. The shared id makes that second request safe.
+
 ## Who is listed
 
 | Source | Covers | Misses |
@@ -37,11 +40,31 @@ A control node learns of a silence 1.2 s late. The first version used that time,
 Rows hold names, since a user can be removed and a restore reassigns ids. A mark is one more row, so it travels and merges as a confirmation does. The cost is that it cannot be undone.
 A restore keeps the running evacuations, and takes only ended ones from its backup: an active one there may have ended since, and relays offer it again if it has not.
 
+## Size
+
+One site on real processes, with idle load-test headsets. The cluster, the headsets and Chromium shared three cores of a busy machine, so the wall times are upper bounds. One run each.
+
+| | 2,500 entries | 12,000 |
+| --- | --- | --- |
+| `ctl evacuation start` | 46 ms | 58 ms |
+| A status: control node's CPU time, and size | 5 ms, 0.66 MB | 33 ms, 3.0 MB |
+| Its CSV file | 5 ms, 0.33 MB | 33 ms, 1.4 MB |
+| A control node's CPU for one open console | 1% of a core | 6% |
+| Opening the page, and its longest task | 150 ms, under 50 ms | 254 ms, 52 ms |
+| A search | 42 ms | 44 ms |
+| Marking everyone in one request, until the page shows it | 0.28 s | 1.2 s |
+| Printing to PDF, which blocks the page | 1.2 s | 5.9 s |
+
+Polling the status would send each console 3 MB a second, so the page has a stream of the entries that changed. Each stream still derives all entries twice a second. Sharing that among
+consoles, as the board does, is the next step if a large site has more than about ten.
+
 ## Uploads
 
 The message and the plan are in the replicated state, so every control node has them during a cut, and backups do. That limits their size, because a backup must fit into one request of 60 MiB.
 A large raster is therefore reduced on the server. It is decoded whole, because a check of the header accepts a truncated file. An SVG is not sanitized: the console shows it from a `data:` URL
 in an `<img>`, and the API serves it as a sandboxed attachment.
+
+A plan is rarely drawn with north at the top, so corner coordinates would not do. The console fits a rotation, a scale and an offset to the places that have coordinates; two suffice.
 
 Audio uses symphonia, with libopus for the voice notes and browser recordings that it cannot decode itself. A WAV file from a pipe declares no length, and ends with the same error as a truncated one;
 the first version refused both.

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 from console_page import PHONE, Console, get_center
+from faults import block_udp
 from local_cluster import QUAYVOX, REPOSITORY, pause_processes, run_cluster, run_process, wait_until
 from playwright.sync_api import expect
 
@@ -201,3 +202,49 @@ def test_plan_shows_missing_people_at_their_places(site, tmp_path):
     expected = (box["x"] + box["width"] / 4, box["y"] + box["height"] / 2)
     assert get_center(marker) == pytest.approx(expected, abs=2)
     expect(console.find_region("Places").locator("tbody tr")).to_have_count(len(set(places)))
+
+
+def test_rotated_plan_shows_an_emergency_and_a_missing_person_by_coordinates(site, tmp_path):
+    """North is to the right. At 60 degrees, one of longitude is half as long as one of latitude."""
+    cluster, open_page, start_headsets = site
+    cluster.fetch_bytes("/v1/places/import?key=places", PLACES)
+    (tmp_path / "plan.svg").write_bytes(PLAN)
+    cluster.run_ctl("evacuation", "plan", "site-0", str(tmp_path / "plan.svg"))
+    for place, x, latitude in [("berth 1", "0", "-60.004"), ("Berth 12", "1", "-59.996")]:
+        arguments = ["site-0", place, x, "0", "--coordinates", latitude, "10"]
+        cluster.run_ctl("evacuation", "position", *arguments)
+    anna, bo = start_headsets("Anna", "Bo")
+    anna.send_command("position -60 10.004\nemergency")
+    bo.send_command("position -59.998 10.002")
+    cluster.run_ctl("evacuation", "start", "site-0")
+    console = open_page()
+    expect(console.find_region("Places").locator("tbody tr")).to_contain_text(["Unknown placeAnna"])
+    for label, x, y in [("EMERGENCY: Anna", 0.5, 0.5), ("Bo", 0.75, 0.25)]:
+        pin = console.page.locator(".pin", has_text=label)
+        expect(pin).to_be_visible()
+        box = console.page.get_by_alt_text("Plan of site-0").bounding_box()
+        expected = (box["x"] + x * box["width"], box["y"] + y * box["height"])
+        assert get_center(pin) == pytest.approx(expected, abs=2)
+
+
+def test_page_on_the_majority_side_evacuates_a_cut_off_site(tmp_path, browser):
+    with run_cluster(tmp_path / "cluster", "--sites=3") as cluster, ExitStack() as stack:
+        cluster.apply_operations({"op": "add_user", "name": "Anna", "site": "site-1"})
+        anna = stack.enter_context(cluster.run_headset("Anna"))
+        page = stack.enter_context(browser.new_page(ignore_https_errors=True))
+        page.goto(f"{cluster.url}/#token={cluster.token}")
+        console = Console(page)
+        console.open_page("Evacuation")
+        page.get_by_label("Site", exact=True).select_option("site-1")
+        inside = [node for node in cluster.nodes if node["site"] == "site-1"]
+        stack.enter_context(
+            block_udp(inside, [node for node in cluster.nodes if node not in inside])
+        )
+        expect(console.connection).to_have_text("Partly live")
+        console.click_button("Evacuate site-1")
+        console.submit_dialog()
+        wait_until(lambda: anna.find_events("evacuation_started"))
+        expect(console.find_region("Roll call")).to_contain_text("Played: 1")
+        console.click_button("All clear")
+        console.submit_dialog()
+        wait_until(lambda: anna.find_events("evacuation_ended"))

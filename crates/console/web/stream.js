@@ -82,6 +82,22 @@ function findBetterOrigin(limitations) {
 }
 
 /**
+ * Resolves to the origin of a control node that hears a relay of `site`, or else to the connected one.
+ * During a partition, that may be a node without a majority.
+ * @param {string} site
+ */
+export async function findSiteOrigin(site) {
+  /** @type {(status: ClusterStatus | null) => boolean} */
+  const hearsSite = (status) => !!status && !listLimitations(status).includes(`site_unreachable ${site}`);
+  if (hearsSite(store.status)) return server.origin;
+  const probes = listOtherControlNodes().map(async ({ origin }) => {
+    if (hearsSite(await probeNode(origin))) return origin;
+    throw new Error(`${origin} does not hear ${site}`);
+  });
+  return Promise.any(probes).catch(() => server.origin);
+}
+
+/**
  * Yields, for each chunk of `response`, the lines that it completes.
  * @param {Response} response
  */

@@ -9,9 +9,12 @@ pub(super) enum RequestKind {
     StaleRead,
     Read,
     Write,
+    /// Any running node can accept it, and its outcome can be unknown.
+    MinorityWrite,
 }
 
 /// For endpoints that have no method on [`crate::Client`].
+#[derive(Clone)]
 pub struct Request {
     pub(super) kind: RequestKind,
     pub(super) path: String,
@@ -44,6 +47,11 @@ impl Request {
     /// Declares that a POST changes nothing, so that its outcome is never unknown.
     pub fn mark_read_only(self) -> Self {
         Self { kind: RequestKind::Read, ..self }
+    }
+
+    /// Like `allow_stale`, for a POST that changes something.
+    pub fn allow_minority(self) -> Self {
+        Self { kind: RequestKind::MinorityWrite, ..self }
     }
 
     /// Lets the client ask a node that has no majority, if `is_allowed`.

@@ -45,7 +45,7 @@ impl Client {
         let start = Instant::now();
         // 1.7 s by default: longer than an election, and short enough for a prompt refusal.
         let mut refusal_deadline = start + self.timeout * 3 / 8;
-        let is_write = request.kind == RequestKind::Write;
+        let is_write = matches!(request.kind, RequestKind::Write | RequestKind::MinorityWrite);
         let mut refused_indexes = Vec::new();
         let download_deadline = &Mutex::new(start);
         let extend_download = || {
@@ -137,6 +137,27 @@ impl Client {
             })?
         });
         futures_util::future::join_all(attempts).await
+    }
+
+    /// Like `broadcast_request`, but returns the first answer that `parse_answer` accepts. Later requests
+    /// prefer its node.
+    pub async fn select_answer<T>(
+        &self,
+        request: &Request,
+        parse_answer: impl Fn(&[u8]) -> Option<T>,
+    ) -> Option<T> {
+        let attempts = self.connections.iter().enumerate().map(async |(index, connection)| {
+            let body = timeout(self.timeout, connection.send_request(request)).await.ok()?.ok()?;
+            Some((index, parse_answer(&body)?))
+        });
+        let mut attempts = FuturesUnordered::from_iter(attempts);
+        while let Some(answer) = attempts.next().await {
+            if let Some((index, value)) = answer {
+                self.set_preferred_index(Some(index));
+                return Some(value);
+            }
+        }
+        None
     }
 
     /// Opens a streamed response, with no retry. The stream ends on an error, or if it is silent
@@ -233,7 +254,7 @@ impl Client {
                 if health.ready || health.read_only && request.kind != RequestKind::Write {
                     return index;
                 }
-                if request.kind == RequestKind::StaleRead {
+                if matches!(request.kind, RequestKind::StaleRead | RequestKind::MinorityWrite) {
                     let chosen =
                         fallback.get_or_insert((index, Instant::now() + PROBE_GRACE_PERIOD));
                     if !refused_indexes.contains(&index)

@@ -58,6 +58,7 @@ pub struct RollCallEntry {
     pub name: String,
     pub number: Option<String>,
     pub vacant: bool,
+    pub guest: bool,
     /// The label of a pooled device.
     pub device: Option<String>,
     pub state: RollCallState,
@@ -158,8 +159,9 @@ pub struct SiteUploadQuery {
     pub remove: bool,
 }
 
-/// Fractions of the image's width and height, from its top left corner.
-pub type PlanPoint = [f32; 2];
+/// `[x, y]` or `[x, y, latitude, longitude]`. `x` and `y` are fractions of the image's width and height,
+/// from its top left corner.
+pub type PlanPoint = Vec<f64>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SiteAssets {
@@ -181,7 +183,8 @@ pub struct SiteAssets {
 pub struct PlanMarkers {
     pub site: String,
     pub key: String,
-    /// `[x, y]` by the name of the place, each in 0..=1; null removes the position. Other places keep theirs.
+    /// By the name of the place: `[x, y]`, each in 0..=1, or `[x, y, latitude, longitude]`. Null removes the
+    /// position. Other places keep theirs.
     #[schema(value_type = Object)]
     pub places: BTreeMap<String, Option<PlanPoint>>,
 }

@@ -1,11 +1,11 @@
 // The state of a site's evacuation, with the actions that start, address and end it.
 
-import { canChangeSite, postJson } from "../api.js";
+import { canChangeSite } from "../api.js";
 import { createButton, createElement, createRow, formatCount, formatTime } from "../dom.js";
 import { showDialog } from "../forms.js";
 import { createValueRow } from "../live_list.js";
 import { createAddressButton } from "../voice/panel.js";
-import { getEvacuationTitle, isSafe } from "./roll_call_stream.js";
+import { getEvacuationTitle, isSafe, sendOrder } from "./roll_call_stream.js";
 
 /** @typedef {import("./roll_call_stream.js").Evacuation} Evacuation */
 /** @typedef {import("./roll_call_stream.js").RollCall} RollCall */
@@ -22,7 +22,7 @@ function showStartDialog(site, drill) {
     drill ? `Start a drill at ${site}` : `Evacuate ${site}`,
     [createElement("p", {}, text)],
     drill ? "Start the drill" : "Evacuate now",
-    () => postJson("/v1/evacuations/start", { site, drill, key }),
+    () => sendOrder("start", { site, drill, key }),
   );
 }
 
@@ -40,7 +40,7 @@ function showEndDialog({ site, id }, missingCount) {
     ),
   ];
   return showDialog(`All clear at ${site}`, fields, "Give the all-clear", () =>
-    postJson("/v1/evacuations/end", { site, id }),
+    sendOrder("end", { site, id }),
   );
 }
 

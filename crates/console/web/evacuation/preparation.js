@@ -47,7 +47,7 @@ export function createPreparationPanel(site, image, refreshAssets) {
   let /** @type {SiteAssets["places"]} */ points = {};
   let renderedJson = "";
 
-  /** @param {[number, number] | null} point */
+  /** @param {number[] | null} point */
   async function savePosition(point) {
     const place = placeSelect.value;
     await postJson("/v1/site-assets/markers", { site, key: crypto.randomUUID(), places: { [place]: point } });
@@ -58,7 +58,7 @@ export function createPreparationPanel(site, image, refreshAssets) {
   }
   function showPositionDialog() {
     const fields = ["From the left, %", "From the top, %"].map((label, index) => {
-      const value = String(Math.round(100 * (points[placeSelect.value]?.[index] ?? 0.5)));
+      const value = String(Math.round(10_000 * (points[placeSelect.value]?.[index] ?? 0.5)) / 100);
       return createField(label, "xy"[index], {
         type: "number",
         min: "0",
@@ -68,8 +68,25 @@ export function createPreparationPanel(site, image, refreshAssets) {
         value,
       });
     });
-    return showDialog(`Position ${placeSelect.value}`, fields, "Save", ({ x, y }) =>
-      savePosition([Number(x) / 100, Number(y) / 100]),
+    const coordinateFields = ["Latitude", "Longitude"].map((label, index) => {
+      const value = String(points[placeSelect.value]?.[2 + index] ?? "");
+      return createField(`${label} (optional)`, label.toLowerCase(), { type: "number", step: "any", value });
+    });
+    const note = createElement(
+      "p",
+      "secondary",
+      "With the coordinates of two places, the plan also shows people by their own.",
+    );
+    return showDialog(
+      `Position ${placeSelect.value}`,
+      [...fields, ...coordinateFields, note],
+      "Save",
+      ({ x, y, latitude, longitude }) =>
+        savePosition([
+          Number(x) / 100,
+          Number(y) / 100,
+          ...[latitude, longitude].filter(Boolean).map(Number),
+        ]),
     );
   }
   const hint = createElement("span", "secondary");
@@ -86,7 +103,9 @@ export function createPreparationPanel(site, image, refreshAssets) {
   image.onclick = ({ offsetX, offsetY }) => {
     const fractions = [offsetX / image.width, offsetY / image.height];
     const [x, y] = fractions.map((fraction) => Math.min(1, Math.max(0, fraction)));
-    return placeSelect.value ? savePosition([x, y]) : undefined;
+    return placeSelect.value
+      ? savePosition([x, y, ...(points[placeSelect.value]?.slice(2) ?? [])])
+      : undefined;
   };
 
   /** @param {SiteAssets} assets */

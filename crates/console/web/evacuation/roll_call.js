@@ -1,6 +1,6 @@
 // The roll call's table, its printed form and its export.
 
-import { appendQuery, canChangeSite, postJson } from "../api.js";
+import { appendQuery, canChangeSite } from "../api.js";
 import {
   createBadge,
   createButton,
@@ -19,8 +19,9 @@ import { createValueRow, LiveTable } from "../live_list.js";
 import { showRecording } from "../pages/incidents.js";
 import { releaseLayout } from "../pointer.js";
 import { foldCase, store, toSearchText } from "../store.js";
+import { findSiteOrigin } from "../stream.js";
 import { describeEvacuation } from "./controls.js";
-import { getEvacuationTitle, isSafe } from "./roll_call_stream.js";
+import { getEvacuationTitle, isSafe, sendOrder } from "./roll_call_stream.js";
 
 /** @typedef {import("./roll_call_stream.js").Entry} Entry */
 /** @typedef {import("./roll_call_stream.js").RollCall} RollCall */
@@ -47,8 +48,8 @@ const groupByState = (entries) =>
   Object.keys(STATES).map((state) => entries.filter((entry) => entry.state === state));
 
 /** @type {(entry: Entry) => string} */
-const describeWearer = ({ vacant, number, device }) =>
-  vacant ? "Vacant device" : [number, device].filter(Boolean).join(" · ");
+const describeWearer = ({ vacant, guest, number, device }) =>
+  vacant ? "Vacant device" : [guest && "Guest", number, device].filter(Boolean).join(" · ");
 
 /** @type {(entry: Entry) => string} */
 const describeState = ({ state, marked_by }) => `${STATES[state][0]}${marked_by ? ` by ${marked_by}` : ""}`;
@@ -131,7 +132,7 @@ export function createRollCallPanel(site, getRollCall, signal) {
       "Do this only if somebody has seen them. It cannot be undone.",
     ];
     return showDialog(`Mark ${name} as safe`, [createElement("p", {}, text)], "Mark as safe", () =>
-      postJson("/v1/evacuations/mark-safe", { site, id, users: [user] }),
+      sendOrder("mark-safe", { site, id, users: [user] }),
     );
   }
   const table = new LiveTable(
@@ -167,9 +168,12 @@ export function createRollCallPanel(site, getRollCall, signal) {
   const nextButton = createButton("Next", () => showPage(pageIndex + 1));
   const pageLabel = createElement("span", "secondary");
   const pager = createRow(previousButton, pageLabel, nextButton);
-  function exportRollCall() {
+  async function exportRollCall() {
     const query = { site, id: getRollCall().evacuation?.id, time_zone: TIME_ZONE };
-    return downloadFile(appendQuery("/v1/evacuations/status.csv", query), `roll call ${site}.csv`);
+    return downloadFile(
+      appendQuery(`${await findSiteOrigin(site)}/v1/evacuations/status.csv`, query),
+      `roll call ${site}.csv`,
+    );
   }
   function openRecording() {
     const { started_at = "", ended_at } = getRollCall().evacuation ?? {};

@@ -1,7 +1,7 @@
-// Follows one roll call on the control node that the board stream uses.
+// Follows one roll call on a control node that hears its site.
 
-import { appendQuery, sendRequest, server } from "../api.js";
-import { readLines } from "../stream.js";
+import { appendQuery, postJson, sendRequest } from "../api.js";
+import { findSiteOrigin, readLines } from "../stream.js";
 import { startTimeout } from "../timers.js";
 
 /**
@@ -20,6 +20,7 @@ import { startTimeout } from "../timers.js";
  * @property {string} name
  * @property {string | null} number
  * @property {boolean} vacant
+ * @property {boolean} guest
  * @property {string | null} device
  * @property {"not_reached" | "reached" | "played" | "confirmed" | "marked_safe"} state
  * @property {string | null} state_at
@@ -42,6 +43,7 @@ import { startTimeout } from "../timers.js";
 /** The stream has two lines a second. */
 const STREAM_TIMEOUT_MS = 4000;
 const RECONNECT_DELAY_MS = 500;
+const SITE_SEARCH_INTERVAL_MS = 2000;
 
 const collator = new Intl.Collator(undefined, { numeric: true });
 
@@ -51,6 +53,10 @@ export const isSafe = ({ state }) => state === "confirmed" || state === "marked_
 /** @type {(evacuation: Evacuation) => string} */
 export const getEvacuationTitle = ({ drill, site }) =>
   `${drill ? "Evacuation drill" : "EVACUATION"}: ${site}`;
+
+/** @type {(action: "start" | "end" | "mark-safe", body: {site: string} & Record<string, unknown>) => Promise<unknown>} */
+export const sendOrder = async (action, body) =>
+  postJson(`${await findSiteOrigin(body.site)}/v1/evacuations/${action}`, body);
 
 /**
  * Calls `handleChange` whenever the roll call changes, until `signal` aborts.
@@ -63,7 +69,8 @@ export async function followRollCall(query, handleChange, signal) {
   let rollCall = { isLoaded: false, isLive: false, isSiteReachable: true, evacuation: null, entries: [] };
   handleChange(rollCall);
   while (!signal.aborted) {
-    const [origin, controller] = [server.origin, new AbortController()];
+    const [origin, controller] = [await findSiteOrigin(query.site), new AbortController()];
+    let searchAt = performance.now() + SITE_SEARCH_INTERVAL_MS;
     const startWatchdog = () => startTimeout(() => controller.abort(), STREAM_TIMEOUT_MS);
     let cancelWatchdog = startWatchdog();
     /** @type {Map<number, Entry>} In the order of the names. */
@@ -89,11 +96,15 @@ export async function followRollCall(query, handleChange, signal) {
     }
     try {
       const options = { signal: AbortSignal.any([signal, controller.signal]) };
-      const response = await sendRequest(appendQuery("/v1/evacuations/stream", query), options);
+      const response = await sendRequest(appendQuery(`${origin}/v1/evacuations/stream`, query), options);
       for await (const lines of readLines(response)) {
         cancelWatchdog();
-        if (signal.aborted || origin !== server.origin) break;
+        if (signal.aborted) break;
         lines.forEach((line) => applyMessage(JSON.parse(line)));
+        if (!rollCall.isSiteReachable && performance.now() > searchAt) {
+          searchAt = performance.now() + SITE_SEARCH_INTERVAL_MS;
+          findSiteOrigin(query.site).then((found) => found === origin || controller.abort());
+        }
         cancelWatchdog = startWatchdog();
       }
     } catch (error) {

@@ -5,6 +5,7 @@ import { appendQuery, sendRequest } from "../api.js";
 import { createBadge, createButton, createElement, createPanel, createRow, formatError } from "../dom.js";
 import { createValueRow, LiveList, LiveTable } from "../live_list.js";
 import { listOpenAlerts } from "../store.js";
+import { fitProjection } from "./projection.js";
 import { UNKNOWN_PLACE } from "./roll_call.js";
 import { isSafe } from "./roll_call_stream.js";
 
@@ -14,12 +15,14 @@ import { isSafe } from "./roll_call_stream.js";
  * @property {number} updated_relay_count
  * @property {number} relay_count
  * @property {number | null} image_version
- * @property {Record<string, [number, number] | null>} places
+ * @property {Record<string, number[] | null>} places
  */
-/** @typedef {{name: string, point: [number, number] | null, senders: string[], missingCount: number, missingNames: string[]}} Place */
+/** @typedef {{name: string, point: number[] | null, senders: string[], missingCount: number, missingNames: string[]}} Place */
 
 const MAX_NAME_COUNT = 5;
 const MAX_ROW_COUNT = 50;
+/** More would cover the plan, and the places' markers count everyone. */
+const MAX_PIN_COUNT = 100;
 const IMAGE_TIMEOUT_MS = 120_000;
 
 /**
@@ -66,6 +69,42 @@ function listPlaces(site, points, { evacuation, entries }) {
   );
 }
 
+/** @typedef {{key: string, label: string, tone: string, point: number[] | null}} Pin One person, by their coordinates. */
+
+/**
+ * @param {string} site
+ * @param {ReturnType<typeof fitProjection>} project
+ * @param {import("./roll_call_stream.js").RollCall} rollCall
+ * @returns {Pin[]}
+ */
+function listPins(site, project, { evacuation, entries }) {
+  const alerts = listOpenAlerts().filter((alert) => alert.site === site);
+  const senders = alerts.flatMap(({ user, user_name, position }) =>
+    position
+      ? { key: `alert ${user}`, label: `EMERGENCY: ${user_name}`, tone: "danger", point: project(position) }
+      : [],
+  );
+  const missing = (evacuation?.ended_at ? [] : entries).flatMap((entry) =>
+    entry.position && !isSafe(entry)
+      ? { key: `missing ${entry.user}`, label: entry.name, tone: "warning", point: project(entry.position) }
+      : [],
+  );
+  return [senders, missing].flatMap((pins) => pins.filter(({ point }) => point).slice(0, MAX_PIN_COUNT));
+}
+
+/** @type {(element: HTMLElement, point: number[] | null, className: string) => void} */
+const positionMarker = (element, point, className) => {
+  const [x, y] = point ?? [0, 0];
+  Object.assign(element.style, { left: `${100 * x}%`, top: `${100 * y}%` });
+  element.className = `marker ${className}`;
+};
+
+/** @type {(pin: Pin, element: HTMLElement) => HTMLElement[]} */
+const createPin = ({ label, tone, point }, element) => {
+  positionMarker(element, point, `pin ${tone}`);
+  return [createElement("span", {}, label)];
+};
+
 /** @type {(names: string[], count: number) => string} */
 const joinNames = (names, count) =>
   names.slice(0, MAX_NAME_COUNT).join(", ") +
@@ -78,15 +117,13 @@ const joinNames = (names, count) =>
 export function createPlacePanel(site, selectPlace) {
   /** @type {(place: Place, element: HTMLElement) => HTMLElement[]} */
   const createMarker = ({ name, point, senders, missingCount }, element) => {
-    const [x, y] = point ?? [0, 0];
     const tone = senders.length ? "danger" : missingCount ? "warning" : "empty";
     const texts = [
       senders.length && `EMERGENCY: ${joinNames(senders, senders.length)}`,
       missingCount && `${missingCount} not confirmed`,
     ];
     const label = [name, ...texts].filter(Boolean).join(" · ");
-    Object.assign(element.style, { left: `${100 * x}%`, top: `${100 * y}%` });
-    element.className = `marker ${tone}`;
+    positionMarker(element, point, tone);
     const symbol = `${senders.length ? "!" : ""}${senders.length && missingCount ? " " : ""}${missingCount || ""}`;
     const button = Object.assign(
       createButton(symbol, () => selectPlace(name)),
@@ -100,8 +137,20 @@ export function createPlacePanel(site, selectPlace) {
     createRow: () => createValueRow(createElement("div", {}), createMarker),
     isUrgent: () => true,
   });
+  /** @type {LiveList<Pin>} */
+  const pins = new LiveList(createElement("div", "markers"), {
+    getKey: (pin) => pin.key,
+    createRow: () => createValueRow(createElement("div", {}), createPin),
+    isUrgent: () => true,
+  });
   const image = createElement("img", { alt: `Plan of ${site}`, draggable: false });
-  const plan = createElement("div", { className: "site-plan", hidden: true }, image, markers.element);
+  const plan = createElement(
+    "div",
+    { className: "site-plan", hidden: true },
+    image,
+    markers.element,
+    pins.element,
+  );
   const imageError = createElement("p", "banner warning");
   image.onload = () => (plan.hidden = false);
   image.onerror = () => (imageError.textContent = "The browser cannot show the plan. Upload another image.");
@@ -149,6 +198,10 @@ export function createPlacePanel(site, selectPlace) {
     if (assets && assets.image_version !== imageVersion) loadImage(assets.image_version);
     const places = listPlaces(site, assets?.places ?? {}, rollCall);
     markers.renderItems(places.filter((place) => place.point));
+    const references = Object.values(assets?.places ?? {}).flatMap((point) =>
+      point?.length === 4 ? [point] : [],
+    );
+    pins.renderItems(listPins(site, fitProjection(references, image.width / image.height), rollCall));
     affected = places.filter((place) => place.senders.length + place.missingCount > 0);
     renderRows(rowCount);
   }

@@ -55,6 +55,7 @@ function createSitePanels(site, siteSelect, signal) {
     /** @param {typeof rollCall} changed */
     function handleChange(changed) {
       rollCall = changed;
+      renderControls();
       rollCallPanel.renderRollCall();
       renderPlaces();
     }
@@ -80,15 +81,23 @@ function createSitePanels(site, siteSelect, signal) {
   const columns = createElement("div", "evacuation-columns", rollCallPanel.element, placePanel.element);
   let activeId = findActiveEvacuation(site)?.id;
   function renderControls() {
-    const active = findActiveEvacuation(site);
+    // The roll call's node hears the site, which the board's may not.
+    const { isLive, evacuation } = rollCall;
+    const active =
+      isLive && !historySelect.value
+        ? evacuation?.ended_at
+          ? null
+          : evacuation
+        : findActiveEvacuation(site);
     controls.renderItem(active);
     columns.classList.toggle("active", !!active);
     // An old roll call must not pass for that of a new evacuation.
-    if (active && active.id !== activeId && historySelect.value) {
+    const isNew = active && active.id !== activeId;
+    activeId = active?.id;
+    if (isNew && historySelect.value) {
       historySelect.value = "";
       followSelection();
     }
-    activeId = active?.id;
   }
   const poller = new Poller({
     fetchData: () => Promise.all([getJson("/v1/site-assets", { site }), getJson("/v1/evacuations")]),

@@ -47,7 +47,11 @@ pub fn write_csv(status: &EvacuationStatus, zone: Option<TimeZone>) -> csv::Resu
             let fields = [
                 escape_formula(&entry.name),
                 format_text(&entry.number),
-                if entry.vacant { "vacant device" } else { "person" }.into(),
+                match (entry.vacant, entry.guest) {
+                    (true, _) => "vacant device".into(),
+                    (_, true) => "guest".into(),
+                    _ => "person".into(),
+                },
                 format_text(&entry.device),
                 entry.state.get_label().into(),
                 format_time(entry.state_at),

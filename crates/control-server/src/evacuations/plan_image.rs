@@ -173,6 +173,23 @@ mod tests {
     }
 
     #[test]
+    fn a_corrupted_file_is_rejected_or_decodes() {
+        use rand::{RngExt, SeedableRng};
+        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+        for format in [ImageFormat::Png, ImageFormat::Jpeg, ImageFormat::WebP] {
+            let file = encode_image(build_gradient(), format);
+            for _ in 0..100 {
+                let mut bytes = file.to_vec();
+                bytes[rng.random_range(2..100)] = rng.random();
+                bytes.truncate(rng.random_range(0..2 * file.len()));
+                if let Ok(stored) = prepare_image(bytes.into()) {
+                    image::load_from_memory(&stored.data).unwrap();
+                }
+            }
+        }
+    }
+
+    #[test]
     fn rejects_truncated_and_foreign_files() {
         let truncated = [ImageFormat::Png, ImageFormat::Jpeg, ImageFormat::WebP].map(|format| {
             let file = encode_image(build_gradient(), format);

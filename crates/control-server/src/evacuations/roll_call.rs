@@ -123,6 +123,7 @@ impl<'a> Incident<'a> {
             number: named.and_then(|row| row.number.clone()),
             vacant: user.is_some_and(|user| user.kind == UserKind::Device)
                 || worn.is_some_and(|row| row.entry.subject == merged.user),
+            guest: named.is_some_and(|row| row.is_guest),
             device: worn.and_then(|row| row.device.clone()),
             state: match merged.progress() {
                 RollCallProgress::Unreached => RollCallState::NotReached,

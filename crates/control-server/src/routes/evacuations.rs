@@ -83,7 +83,8 @@ async fn submit_request(
 ) -> HttpResult<()> {
     let control = &caller.server.control;
     control.send_input(Input::Evacuation { actor: caller.actor.clone(), request });
-    let message = "no relay confirmed the request; check the status, and try again";
+    let message =
+        "no relay confirmed the request; check that the relays run 0.3.0 or later, and try again";
     let result = tokio::time::timeout(CONFIRMATION_TIMEOUT, control.wait_until(is_confirmed)).await;
     result.map_err(|_| HttpError::new(ErrorCode::Unknown, message))
 }

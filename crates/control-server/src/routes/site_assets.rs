@@ -41,7 +41,12 @@ fn describe_assets(state: &NodeState, site: SiteId) -> SiteAssets {
     let absent = control::SiteAssetRecord::default();
     let record = state.site_assets.find_record(&name).unwrap_or(&absent);
     let places = state.places.iter_places().filter(|place| place.site == name);
-    let get_point = |place: &str| record.markers.get(place).map(|point| [point.x, point.y]);
+    let get_point = |place: &str| {
+        record
+            .markers
+            .get(place)
+            .map(|point| [&[point.x, point.y], &point.coordinates[..]].concat())
+    };
     let relays = state.get_topology().iter_nodes(Role::Relay).filter(|relay| relay.site == site);
     let reports = Vec::from_iter(relays.map(|relay| state.soft.get_relay_report(relay.id)));
     let versions = reports.iter().flatten().map(|report| report.evacuation_message_version);
@@ -154,14 +159,19 @@ async fn position_places(
         let exact = places.contains_key(&name).then_some(&name);
         let place = exact.or_else(|| spellings.get(&fold_name(&name)).copied());
         let place = place.ok_or_else(|| HttpError::not_found("place", &name))?.clone();
-        match point {
+        match point.as_deref() {
             None => edits.removed.push(place),
-            Some([x @ 0.0..=1.0, y @ 0.0..=1.0]) => {
-                edits.positioned.insert(place, control::PlanPoint { x, y });
+            Some(&[x @ 0.0..=1.0, y @ 0.0..=1.0, ref coordinates @ ..])
+                if matches!(coordinates, [] | [-90.0..=90.0, -180.0..=180.0]) =>
+            {
+                edits
+                    .positioned
+                    .insert(place, control::PlanPoint { x, y, coordinates: coordinates.into() });
             }
             Some(point) => {
-                let message = format!("x and y of {name:?} must be in 0..=1, got {point:?}");
-                return Err(HttpError::invalid(message));
+                return Err(HttpError::invalid(format!(
+                    "{name:?} needs x and y in 0..=1, and optionally a latitude in -90..=90 and a longitude in -180..=180, got {point:?}"
+                )));
             }
         }
     }

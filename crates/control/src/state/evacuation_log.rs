@@ -8,7 +8,7 @@ use prost::Message;
 use quayvox_protocol::evacuation::{
     Evacuation, EvacuationId, EvacuationOrder, RollCallEntry, RollCallKey, RollCallProgress,
 };
-use quayvox_routing::{SiteId, Snapshot, Topology, UserId, UserKind};
+use quayvox_routing::{Profile, SiteId, Snapshot, Topology, UserId, UserKind};
 
 use super::alert_log::AlertEvent;
 
@@ -28,6 +28,8 @@ pub struct RollCallRow {
     /// The label of a pooled device.
     #[prost(string, optional, tag = 4)]
     pub device: Option<String>,
+    #[prost(bool, tag = 5)]
+    pub is_guest: bool,
 }
 
 impl RollCallRow {
@@ -38,6 +40,7 @@ impl RollCallRow {
             name: user.map(|user| user.name.to_string()).unwrap_or_default(),
             number: user.and_then(|user| user.number.as_deref()).map(Into::into),
             device: device.map(|device| device.name.to_string()),
+            is_guest: user.is_some_and(|user| user.profile == Profile::Guest),
             entry,
         }
     }

@@ -32,12 +32,15 @@ pub struct PlanImage {
 }
 
 /// Fractions of the image's width and height, from its top left corner.
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub struct PlanPoint {
-    #[prost(float, tag = 1)]
-    pub x: f32,
-    #[prost(float, tag = 2)]
-    pub y: f32,
+    #[prost(double, tag = 1)]
+    pub x: f64,
+    #[prost(double, tag = 2)]
+    pub y: f64,
+    /// Empty, or the latitude and the longitude in degrees.
+    #[prost(double, repeated, tag = 3)]
+    pub coordinates: Vec<f64>,
 }
 
 #[derive(Clone, PartialEq, Message)]

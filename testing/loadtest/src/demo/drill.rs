@@ -10,7 +10,7 @@ use quayvox_routing::Topology;
 const DRILL_DELAY: Duration = Duration::from_secs(10);
 const DRILL_DURATION: Duration = Duration::from_secs(40);
 /// With their positions in `plan.svg`.
-const PLACES: [(&str, PlanPoint); 6] = [
+const PLACES: [(&str, [f64; 2]); 6] = [
     ("Berth 1", [0.26, 0.3]),
     ("Berth 2", [0.74, 0.3]),
     ("Yard A", [0.26, 0.61]),
@@ -41,7 +41,7 @@ pub async fn create_site_plans(client: &Client, topology: &Topology) -> anyhow::
         let query = SiteUploadQuery { site: site.clone(), key: generate_key(), remove: false };
         let request = post_file("/v1/site-assets/plan", include_bytes!("plan.svg").into());
         client.send_request(request.with_query(&query)).await?;
-        let places = PLACES.map(|(name, point)| (name.into(), Some(point))).into();
+        let places = PLACES.map(|(name, point)| (name.into(), Some(point.into()))).into();
         let markers = PlanMarkers { site, key: generate_key(), places };
         client.send_request(Request::post_json("/v1/site-assets/markers", &markers)).await?;
     }

@@ -19,7 +19,15 @@ def run_test(cluster, _):
     if not all(headset.wait_for_event("evacuation_started") for headset in [anna, bo]):
         return "a headset at the cut-off site did not sound the evacuation"
     anna.run_command("confirm-evacuation")
-    cluster.run_ctl("evacuation", "mark-safe", "north", "Bo", **local)
+    require(
+        lambda: (
+            not cluster.get_json("evacuation", "status", "north", node="control-2")[
+                "site_reachable"
+            ]
+        ),
+        "the majority has noticed the cut",
+    )
+    cluster.run_ctl("evacuation", "mark-safe", "north", "Bo")
     expected = {"Anna": "confirmed", "Bo": "marked_safe"}
     cluster.stop_node("control-1")
     cluster.start_node("control-1")
@@ -30,7 +38,10 @@ def run_test(cluster, _):
         lambda: "warning" in cluster.run_ctl(*status_command, node="control-2").stderr
     ):
         return "the other side does not warn that the site is cut off"
-    cluster.run_ctl("evacuation", "end", "north", **local)
+    # `ctl` prefers the majority, and must find the node that hears the site.
+    if failure := check_states(cluster, "north", expected, "through all nodes"):
+        return failure
+    cluster.run_ctl("evacuation", "end", "north")
     bo.require_event("evacuation_ended")
 
     cluster.heal_network("line")

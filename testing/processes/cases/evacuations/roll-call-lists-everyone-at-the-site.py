@@ -1,5 +1,5 @@
-"""A roll call lists a visitor, a muted worker, a vacant device, a pooled device's holder and a
-headset that fell silent. It omits whoever is off shift or at another site."""
+"""A roll call lists a visitor, a guest, a muted worker, a vacant device, a pooled device's holder
+and a headset that fell silent. It omits whoever is off shift or at another site."""
 
 import csv
 
@@ -21,10 +21,13 @@ def run_test(cluster, _):
         for label in ["Rack 1", "Rack 2"]
     )
     held.sign_in("4711")
-    require(lambda: cluster.get_json("status")["online_user_count"] == 6, "all are online")
+    options = ["--channel", "Gang", "--site", "north", "--expires", "1h"]
+    guest_name = cluster.get_json("guest", "add", "Driver", *options)["name"]
+    cluster.start_headset(guest_name, "off")
+    require(lambda: cluster.get_json("status")["online_user_count"] == 7, "all are online")
     off.stop_process()
     silent.kill_process()
-    require(lambda: cluster.get_json("status")["online_user_count"] == 4, "two are offline")
+    require(lambda: cluster.get_json("status")["online_user_count"] == 5, "two are offline")
 
     if not cluster.get_json("evacuation", "start", "north", "--drill")["active"]:
         return "the start's answer is not active"
@@ -32,7 +35,7 @@ def run_test(cluster, _):
         headset.require_event("evacuation_started")
     held.run_command("position -33.9 18.4")
     held.run_command("confirm-evacuation")
-    expected = dict.fromkeys(["Anna", "Visitor", "Rack 1"], "played")
+    expected = dict.fromkeys(["Anna", guest_name, "Visitor", "Rack 1"], "played")
     expected |= {"Holder": "confirmed", "=Silent": "not_reached"}
     if failure := check_states(cluster, "north", expected, "after one confirmation"):
         return failure
@@ -49,9 +52,15 @@ def run_test(cluster, _):
         return failure
     cluster.run_ctl("evacuation", "status", "north", "--output", "roll-call.csv")
     with (cluster.directory / "roll-call.csv").open(encoding="utf-8-sig") as file:
-        exported = {row["name"]: row["position"] for row in csv.DictReader(file)}
-    names = ["Anna", "Rack 1", "Visitor", "'=Silent", "Holder"]
-    if list(exported) != names or exported["Holder"] != "33.90000S 18.40000E":
+        exported = {row["name"]: row for row in csv.DictReader(file)}
+    names = ["Anna", guest_name, "Rack 1", "Visitor", "'=Silent", "Holder"]
+    details = [exported["Holder"]["position"], *(exported[name]["kind"] for name in names[:3])]
+    if list(exported) != names or details != [
+        "33.90000S 18.40000E",
+        "person",
+        "guest",
+        "vacant device",
+    ]:
         return f"the CSV file lists {exported}"
     if away.find_events("evacuation_started"):
         return "a headset at another site sounded the evacuation"

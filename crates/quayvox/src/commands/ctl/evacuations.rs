@@ -4,8 +4,8 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
-use quayvox_api::Request;
 use quayvox_api::types::*;
+use quayvox_api::{Client, Request};
 
 use super::Context;
 use super::output::{format_optional, format_table, format_time};
@@ -63,7 +63,10 @@ pub enum EvacuationCommand {
         place: String,
         /// Fractions of the width and the height, from the top left corner; omit them to remove the position
         #[arg(num_args = 2, value_names = ["X", "Y"])]
-        point: Vec<f32>,
+        point: Vec<f64>,
+        /// With those of two places, the plan also shows people by their own coordinates
+        #[arg(long, num_args = 2, value_names = ["LATITUDE", "LONGITUDE"], allow_negative_numbers = true, requires = "point")]
+        coordinates: Vec<f64>,
     },
 }
 
@@ -107,30 +110,33 @@ pub async fn run_command(command: EvacuationCommand, context: &Context) -> anyho
         EvacuationCommand::Start { site, drill } => {
             let start = EvacuationStart { site, drill, key: Some(key) };
             let request = Request::post_json("/v1/evacuations/start", &start);
-            print_status(context, request, format_summary).await
+            context.print_value(
+                &fetch_status(context, request.allow_minority()).await?.1,
+                format_summary,
+            )
         }
         EvacuationCommand::End { site } => {
             let request =
                 Request::post_json("/v1/evacuations/end", &EvacuationEnd { site, id: None });
-            print_status(context, request, format_summary).await
+            context.print_value(
+                &fetch_status(context, request.allow_minority()).await?.1,
+                format_summary,
+            )
         }
         EvacuationCommand::Status { site, id, output } => {
             let query = EvacuationQuery { site, id, time_zone: None };
-            match output {
-                Some(path) => {
-                    let request = Request::get("/v1/evacuations/status.csv").with_query(&query);
-                    context.download_file(request.allow_stale(true), &path).await
-                }
-                None => print_status(context, build_status_request(&query), format_roll_call).await,
-            }
+            let (client, status) = fetch_status(context, build_status_request(&query)).await?;
+            let Some(path) = output else { return context.print_value(&status, format_roll_call) };
+            let request = Request::get("/v1/evacuations/status.csv").with_query(&query);
+            context.save_file(&client.send_request(request.allow_stale(true)).await?, &path)
         }
         EvacuationCommand::MarkSafe { site, names, id } => {
             let marks = SafeMarks { site: site.clone(), id: id.clone(), names, users: Vec::new() };
-            let (client, query) =
-                (context.get_client(), EvacuationQuery { site, id, time_zone: None });
-            let request = Request::post_json("/v1/evacuations/mark-safe", &marks);
-            client.send_request(request.allow_stale(true)).await?;
-            print_status(context, build_status_request(&query), format_summary).await
+            let request = build_status_request(&EvacuationQuery { site, id, time_zone: None });
+            let (client, _) = fetch_status(context, request.clone()).await?;
+            let marks = Request::post_json("/v1/evacuations/mark-safe", &marks);
+            client.send_request(marks.allow_minority()).await?;
+            context.print_value(&client.fetch_json(request).await?, format_summary)
         }
         EvacuationCommand::List => {
             let request = Request::get("/v1/evacuations").allow_stale(true);
@@ -144,13 +150,14 @@ pub async fn run_command(command: EvacuationCommand, context: &Context) -> anyho
             let request = upload.build_request(context, "/v1/site-assets/plan")?;
             context.print_response(request, format_plan).await
         }
-        EvacuationCommand::Position { site, place, point } => {
+        EvacuationCommand::Position { site, place, mut point, coordinates } => {
+            point.extend(coordinates);
             anyhow::ensure!(
                 point.iter().all(|value| value.is_finite()),
-                "X and Y must be in 0..=1"
+                "expected numbers, got {point:?}"
             );
-            let markers =
-                PlanMarkers { site, key, places: [(place, point.try_into().ok())].into() };
+            let places = [(place, (!point.is_empty()).then_some(point))].into();
+            let markers = PlanMarkers { site, key, places };
             let request = Request::post_json("/v1/site-assets/markers", &markers);
             context.print_response(request, format_plan).await
         }
@@ -158,24 +165,32 @@ pub async fn run_command(command: EvacuationCommand, context: &Context) -> anyho
 }
 
 fn build_status_request(query: &EvacuationQuery) -> Request {
-    Request::get("/v1/evacuations/status").with_query(query)
+    Request::get("/v1/evacuations/status").with_query(query).allow_stale(true)
 }
 
-async fn print_status(
+/// Returns the answer of a control node that hears the site if there is one, and a client that prefers
+/// that node. During a partition, it may be the node without a majority.
+async fn fetch_status(
     context: &Context,
     request: Request,
-    format_status: fn(&EvacuationStatus) -> String,
-) -> anyhow::Result<()> {
-    let status: EvacuationStatus =
-        context.get_client().fetch_json(request.allow_stale(true)).await?;
-    if !status.site_reachable {
-        print_diagnostic(format_args!(
-            "warning: this control node hears no relay of {:?}, so its devices may be in another \
-             state; repeat the command on a control node at that site, or use a dispatcher's headset there",
-            status.site
-        ));
+) -> anyhow::Result<(Client, EvacuationStatus)> {
+    let client = context.get_client();
+    let status: EvacuationStatus = client.fetch_json(request.clone()).await?;
+    if status.site_reachable {
+        return Ok((client, status));
     }
-    context.print_value(&status, format_status)
+    let parse_status = |body: &[u8]| {
+        serde_json::from_slice(body).ok().filter(|status: &EvacuationStatus| status.site_reachable)
+    };
+    if let Some(status) = client.select_answer(&request, parse_status).await {
+        return Ok((client, status));
+    }
+    print_diagnostic(format_args!(
+        "warning: no reachable control node hears a relay of {:?}, so its devices may be in another \
+         state; repeat the command at that site, or use a dispatcher's headset there",
+        status.site
+    ));
+    Ok((client, status))
 }
 
 fn format_summary(status: &EvacuationStatus) -> String {
@@ -200,7 +215,11 @@ fn format_summary(status: &EvacuationStatus) -> String {
 
 fn format_roll_call(status: &EvacuationStatus) -> String {
     let rows = status.unconfirmed.iter().chain(&status.confirmed).map(|entry| {
-        let suffix = if entry.vacant { " (vacant device)" } else { "" };
+        let suffix = match (entry.vacant, entry.guest) {
+            (true, _) => " (vacant device)",
+            (_, true) => " (guest)",
+            _ => "",
+        };
         let last_seen = match entry.online {
             true => "online".into(),
             false => format_optional(entry.last_seen.map(format_time)),

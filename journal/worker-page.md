@@ -21,4 +21,6 @@ Only the chosen options were built, unless a figure says otherwise.
 | Updates | Each version has a cache of its own. The oldest answers, and a navigation deletes all but the newest | Activating a waiting service worker at the page's start. It was built first: Chromium took over 3 s to activate it, by when the old page was loading its Worker, and one run in two hung |
 | Revocation | Two refused checks in a row, with no link. The key is kept | One refusal: a relay that was itself removed gets the same answer |
 
+The engine's status lists only alerts that a relay has reported. The page first used that list for its own emergency, so one that was raised with no link showed nothing. `own_emergency` now has it, with whether it is delivered.
+
 A browser without cross-origin isolation, such as Android's WebView, is refused before its token is spent. A second, weaker key store for it would have tied the enrolment to a QR scanner's built-in browser.

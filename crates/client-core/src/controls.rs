@@ -17,8 +17,8 @@ use crate::command::Command;
 /// Alerts that arrive within this time, as after a start, rank by their age and not by their arrival.
 const ALERT_BATCH_DURATION: std::time::Duration = std::time::Duration::from_secs(1);
 use crate::notice::{
-    ChannelStatus, ClientStatus, DeviceStatus, Directory, Notice, TalkerFigures, convert_to_millis,
-    is_recorded,
+    ChannelStatus, ClientStatus, DeviceStatus, Directory, Notice, OwnEmergency, TalkerFigures,
+    convert_to_millis, is_recorded,
 };
 
 /// The user's settings that the engine does not hold.
@@ -265,6 +265,8 @@ impl Controls {
                 .map(|(_, user)| self.directory.get_member_name(*user, engine))
                 .collect(),
             alarms: status.alarms,
+            own_emergency: (engine.find_own_emergency())
+                .map(|(user, is_delivered)| OwnEmergency { user: user.into(), is_delivered }),
             emergencies: status.alerts.into_iter().map(|alert| alert.user_name).collect(),
             evacuation: status.evacuation.map(|status| self.directory.describe_evacuation(status)),
             call: status.call.map(|call| self.directory.describe_call(call)),

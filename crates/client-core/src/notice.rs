@@ -202,6 +202,9 @@ pub struct ClientStatus {
     pub lost_members: BTreeSet<Name>,
     /// The users whose emergency alerts are not acknowledged.
     pub emergencies: Vec<String>,
+    /// The open emergency that was raised on this device.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub own_emergency: Option<OwnEmergency>,
     pub evacuation: Option<EvacuationFigures>,
     pub call: Option<CallFigures>,
     pub is_signed_out: bool,
@@ -237,6 +240,14 @@ pub struct ChannelStatus {
     /// The sender, if this is the channel of an emergency.
     pub emergency_of: Option<Name>,
     pub talkers: Vec<TalkerFigures>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct OwnEmergency {
+    /// The name under which it was raised.
+    pub user: String,
+    /// A relay has it.
+    pub is_delivered: bool,
 }
 
 #[derive(Debug, Serialize)]

@@ -279,6 +279,19 @@ def test_only_a_held_button_raises_an_emergency_which_has_the_position(
     wait_until(lambda: phone.page.evaluate("watchCount") == 0)
 
 
+def test_an_emergency_with_no_link_says_so_and_survives_a_reload(cluster, phone, relays, worker):
+    with pause_processes(*(relay["pid"] for relay in relays)):
+        expect(phone.link).to_have_text("No link")
+        hold_emergency_button(phone)
+        expect(phone.notices).to_contain_text("Emergency waiting for a link")
+        wait_until(lambda: phone.page.evaluate("watchCount"))
+        phone.page.reload()
+        expect(phone.notices).to_contain_text("Emergency waiting for a link")
+    expect(phone.notices).to_contain_text("Emergency raised")
+    wait_until(lambda: is_cluster_healthy(cluster))
+    wait_until(lambda: worker in [alert["user_name"] for alert in cluster.run_ctl("alert", "list")])
+
+
 def test_confirms_an_evacuation(cluster, phone, worker):
     def list_names(group):
         return [entry["name"] for entry in cluster.run_ctl("evacuation", "status", "site-0")[group]]

@@ -18,6 +18,13 @@ impl Headset {
         self.position.map(|(set_at, position)| position.add_age(now - set_at))
     }
 
+    /// Returns the sender's name in the open emergency that was raised on this device, and whether a
+    /// relay has it. `Status::alerts` lists it only then.
+    pub fn find_own_emergency(&self) -> Option<(&str, bool)> {
+        let (alert, is_delivered) = self.emergencies.find_local_press()?;
+        Some((&alert.user_name, is_delivered))
+    }
+
     /// Returns `None` if neither the access point nor a fix is known.
     pub(crate) fn build_location(&self, now: LocalTime) -> Option<Location> {
         let access_point =

@@ -10,7 +10,7 @@ import { PageClient } from "./client.js";
 import { prepareStoredCopy } from "./installation.js";
 import { Screen } from "./screen.js";
 import { updateSensors } from "./sensors.js";
-import { getStatus, isStarting, session, talkControls } from "./session.js";
+import { isStarting, session, talkControls } from "./session.js";
 import { showMenu } from "./sheets.js";
 import { loadEnrolment, prepareEnrolment } from "./storage.js";
 import { getText, isTextKey, language, setLanguage } from "./texts.js";
@@ -106,6 +106,7 @@ function handleEvent(message) {
   switch (message.event) {
     case "status":
       if (message.is_replaced) return yieldToOtherTab();
+      session.emergencySender = message.own_emergency?.user ?? session.emergencySender;
       if (!screen) {
         session.startedAt = performance.now();
         removeTokenFromUrl();
@@ -117,11 +118,11 @@ function handleEvent(message) {
       return isTextKey(key) && showHint(key);
     }
     case "emergency_acknowledged":
-      if (message.user === getStatus()?.user) session.acknowledgedBy = message.dispatcher;
+      if (message.user === session.emergencySender) session.acknowledgedBy = message.dispatcher;
       return;
     case "signed_in":
     case "signed_out":
-      return (session.acknowledgedBy = "");
+      return Object.assign(session, { acknowledgedBy: "", emergencySender: "" });
     case "evacuation_ended":
       return showHint("evacuation_ended");
     case "radio_check":

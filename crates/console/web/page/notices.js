@@ -1,7 +1,7 @@
 // What the worker must know or decide, the most urgent first.
 
 import { isSharingPosition, needsPositionPermission, requestPositionPermission } from "./sensors.js";
-import { getStatus, hasOwnEmergency, isStarting, sendCommand, session, talkControls } from "./session.js";
+import { getStatus, isStarting, sendCommand, session, talkControls } from "./session.js";
 import { getText } from "./texts.js";
 
 /** @typedef {import("../voice/headset.js").HeadsetStatus} Status */
@@ -38,7 +38,8 @@ function* iterateEvacuation({ evacuation, is_link_up }) {
  * @param {Status} status
  * @returns {Generator<Notice>}
  */
-function* iterateEmergencies({ emergencies, channels, user, is_link_up, is_talking }) {
+function* iterateEmergencies({ emergencies, channels, own_emergency, is_link_up, is_talking }) {
+  const user = session.emergencySender;
   const answered = channels.find(
     ({ emergency_of, is_selected }) => emergency_of && is_selected,
   )?.emergency_of;
@@ -50,8 +51,8 @@ function* iterateEmergencies({ emergencies, channels, user, is_link_up, is_talki
     const canAnswer = channels.some(({ emergency_of, can_speak }) => emergency_of === name && can_speak);
     return canAnswer ? { answer: `answer-emergency ${name}` } : {};
   };
-  if (hasOwnEmergency()) {
-    const key = is_link_up ? "own_emergency" : "own_emergency_offline";
+  if (own_emergency) {
+    const key = is_link_up && own_emergency.is_delivered ? "own_emergency" : "own_emergency_offline";
     yield {
       kind: "danger",
       title: getText(key),
@@ -62,7 +63,7 @@ function* iterateEmergencies({ emergencies, channels, user, is_link_up, is_talki
     const actions = { ...listActions(user), ok: () => (session.acknowledgedBy = "") };
     yield { kind: "success", title: getText("emergency_acknowledged", session.acknowledgedBy), actions };
   }
-  const others = emergencies.filter((name) => name !== user);
+  const others = emergencies.filter((name) => name !== own_emergency?.user);
   for (const name of others)
     yield { kind: "danger", title: getText("emergency_of", name), actions: listActions(name) };
   if (answered && !emergencies.includes(answered) && !(answered === user && session.acknowledgedBy))

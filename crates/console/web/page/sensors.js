@@ -1,6 +1,6 @@
 // The phone's battery, and its position. The position is read only while it is needed.
 
-import { getStatus, hasOwnEmergency, sendCommand } from "./session.js";
+import { getStatus, sendCommand } from "./session.js";
 
 /** @type {{level: number} | undefined} */
 let battery;
@@ -31,7 +31,7 @@ export function updateSensors() {
   const percent = battery && Math.round(battery.level * 100);
   if (status && percent !== undefined && percent !== status.battery_percent)
     sendCommand(`battery ${percent}`);
-  if (hasOwnEmergency() || status?.evacuation) {
+  if (status?.own_emergency || status?.evacuation) {
     positionWatch ??= navigator.geolocation?.watchPosition(
       ({ coords }) =>
         sendCommand(

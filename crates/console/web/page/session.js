@@ -10,13 +10,13 @@ export const session = {
   startedAt: 0,
   /** The dispatcher who acknowledged this headset's emergency, until the worker dismisses that. */
   acknowledgedBy: "",
+  /** The name under which this headset raised its last emergency. */
+  emergencySender: "",
 };
 
 export const getStatus = () => (session.client?.isResponding() ? session.client.status : undefined);
 
 export const isStarting = () => performance.now() - session.startedAt < START_TIMEOUT_MS;
-
-export const hasOwnEmergency = () => !!getStatus()?.emergencies.includes(getStatus()?.user ?? "");
 
 /** @type {(command: string) => void} */
 export const sendCommand = (command) => session.client?.sendCommand(command);

@@ -31,6 +31,7 @@ const DEPARTURE_TIMEOUT_MS = 1000;
  * @property {string[]} alarms
  * @property {string[]} lost_members
  * @property {string[]} emergencies
+ * @property {{user: string, is_delivered: boolean}} [own_emergency]
  */
 
 export class HeadsetWorker {

@@ -18,7 +18,7 @@ use quayvox_node::renewal::collect_api_addresses;
 use quayvox_node::{Credentials, build_client_config};
 use quayvox_protocol::time::LocalTime;
 use quayvox_relay::rate_limit::RateLimiter;
-use quayvox_routing::SiteId;
+use quayvox_routing::{Role, SiteId};
 use serde::de::DeserializeOwned;
 
 use super::SharedServer;
@@ -153,7 +153,8 @@ pub(super) async fn forward_check(
     let cluster = server.control.admit_request(server.clock.now(), permit.ip).await?;
     let request = Request::post_json("/v1/certificates/check", &check).mark_read_only();
     let update: CredentialsUpdate = cluster.client.fetch_json(request).await?;
-    let topology =
+    let mut topology =
         cluster.credentials.topology.build_headset_slice(&[site, cluster.credentials.site]);
+    topology.nodes.retain(|_, node| node.role == Role::Relay);
     Ok(Json(serde_json::json!({ "update": update, "topology": topology })))
 }

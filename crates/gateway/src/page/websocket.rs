@@ -24,7 +24,7 @@ use crate::server::{RECEIVE_BUFFER_SIZE, connect_to_relay};
 /// A fragment that TCP has not taken by then is of no use.
 const MAX_FRAGMENT_AGE: Duration = Duration::from_millis(200);
 const MAX_QUEUED_FRAGMENT_COUNT: usize = 256;
-const READ_BUFFER_SIZE: usize = 4096;
+const BUFFER_SIZE: usize = 4096;
 
 pub(super) async fn open_tunnel(
     server: SharedServer,
@@ -40,7 +40,8 @@ pub(super) async fn open_tunnel(
     let upgrade = upgrade
         .max_message_size(RECEIVE_BUFFER_SIZE)
         .max_frame_size(RECEIVE_BUFFER_SIZE)
-        .read_buffer_size(READ_BUFFER_SIZE)
+        .read_buffer_size(BUFFER_SIZE)
+        .max_write_buffer_size(BUFFER_SIZE)
         .write_buffer_size(0);
     upgrade.on_upgrade(async move |websocket| {
         server.statistics.lock_tcp_statistics().tunnel_count += 1;
@@ -80,7 +81,12 @@ async fn run_tunnel(
         tokio::select! {
             result = write_queue => result?,
             message = messages.next() => {
-                let Some(Message::Binary(fragment)) = message.transpose()? else { return Ok(()) };
+                let fragment = match message.transpose()? {
+                    Some(Message::Binary(fragment)) => fragment,
+                    // A proxy may send these. They count towards the rate.
+                    Some(Message::Ping(_) | Message::Pong(_)) => Default::default(),
+                    _ => return Ok(()),
+                };
                 if !allowance.admit_datagram(server.clock.now()) {
                     count_drop(DropReason::TunnelRate);
                     // A flood must not keep this thread from the other tunnels.

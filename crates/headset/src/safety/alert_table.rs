@@ -165,6 +165,13 @@ impl Emergencies {
         entries.map(|entry| &entry.alert).filter(|alert| alert.is_open())
     }
 
+    /// Returns an open alert that was raised on this headset, and whether a relay has it.
+    pub fn find_local_press(&self) -> Option<(&HeldAlert, bool)> {
+        let open =
+            self.entries.values().filter(|entry| entry.has_local_press && entry.alert.is_open());
+        open.max_by_key(|entry| entry.arrived_at).map(|entry| (&entry.alert, entry.is_confirmed))
+    }
+
     /// Ends the siren, until a relay reports the alert again.
     pub fn clear_confirmations(&mut self) {
         self.entries.values_mut().for_each(|entry| entry.is_confirmed = false);

@@ -33,6 +33,8 @@ enum Stage {
 struct CodecOptions {
     #[arg(long)]
     celt: bool,
+    #[arg(long)]
+    narrowband: bool,
     #[arg(long, default_value_t = EncoderConfig::default().bits_per_second)]
     bits_per_second: u32,
     #[arg(long, default_value_t = EncoderConfig::default().complexity)]
@@ -51,7 +53,7 @@ fn run_codec(options: &CodecOptions, frames: &mut [FrameSamples]) -> Result<(), 
     let mut encoder = Encoder::new(EncoderConfig {
         mode: if options.celt { CodecMode::Celt } else { CodecMode::Silk },
         bits_per_second: options.bits_per_second,
-        is_narrowband: false,
+        is_narrowband: options.narrowband,
         complexity: options.complexity,
         fec_loss_percent: if options.fec { 10 } else { 0 },
     })?;

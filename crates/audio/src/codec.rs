@@ -86,7 +86,7 @@ impl CodecMode {
 pub struct EncoderConfig {
     pub mode: CodecMode,
     pub bits_per_second: u32,
-    /// Encodes only up to 4 kHz, which halves the CPU time, for a source that has no more.
+    /// Encodes only up to 4 kHz.
     pub is_narrowband: bool,
     /// libopus complexity, in `0..=10`.
     pub complexity: u8,
@@ -103,6 +103,14 @@ impl From<CodecMode> for EncoderConfig {
             CodecMode::Celt => 32_000,
         };
         Self { mode, bits_per_second, is_narrowband: false, complexity: 5, fec_loss_percent: 0 }
+    }
+}
+
+impl EncoderConfig {
+    /// For a source with nothing above 4 kHz. It then scores the same at a third of the CPU time.
+    /// See `journal/telephone-calls.md`.
+    pub fn to_narrowband(self) -> Self {
+        Self { is_narrowband: true, complexity: 1, ..self }
     }
 }
 

@@ -73,7 +73,7 @@ impl Headset {
     }
 
     /// States that the microphone has nothing above 4 kHz, as with G.711. From the next burst on,
-    /// encoding then costs half the CPU time.
+    /// encoding then costs a third of the CPU time.
     pub fn set_narrowband(&mut self, is_narrowband: bool) {
         self.transmitter.set_narrowband(is_narrowband);
     }

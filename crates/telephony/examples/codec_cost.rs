@@ -29,8 +29,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let mut detector = VoiceDetector::default();
     print_cost("detect voice", |index| _ = black_box(detector.process_frame(frames[index])));
-    for (name, is_narrowband) in [("wideband", false), ("narrowband", true)] {
-        let config = EncoderConfig { is_narrowband, ..EncoderConfig::default() };
+    let config = EncoderConfig::default();
+    for (name, config) in [("wideband", config), ("narrowband", config.to_narrowband())] {
         let (mut encoder, mut decoder, mut payloads) =
             (Encoder::new(config)?, Decoder::new()?, vec![]);
         print_cost(&format!("channel {name} encode"), |index| {

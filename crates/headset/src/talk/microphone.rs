@@ -177,7 +177,8 @@ impl Microphone {
         // Another mode shifts the audio by 4 ms, so it waits for a pause.
         if self.encoder.is_none() || mode != self.codec_mode && !frame.level.may_be_speech() {
             self.codec_mode = mode;
-            let config = EncoderConfig { is_narrowband: self.is_narrowband, ..mode.into() };
+            let config = EncoderConfig::from(mode);
+            let config = if self.is_narrowband { config.to_narrowband() } else { config };
             self.encoder = Encoder::new(config).ok();
             apply_fade_in(samples);
         }

@@ -125,6 +125,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Recording](recording.md)
 - [A bridge's lines](bridge-lines.md)
 - [One bridge at a time on a radio line](radio-leases.md)
+- [Telephone calls: RTP, SIP and their cost](telephone-calls.md)
 - [Following the installation page](installation.md)
 - [Routine jobs at peak load](operations-under-load.md)
 - [Replaying log entries of earlier releases](replay-rules.md)

@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 import numpy as np
-from speech_delay import measure_delays_ms, summarize_delays
+from speech_delay import MIN_SPEECH_RMS, measure_delays_ms, summarize_delays
 
 from testbed import Cluster, Headset, get_case, require, run_scenario
 from testbed.audio import SAMPLE_RATE
@@ -29,14 +29,13 @@ from testbed.telephone import (
     add_line,
     encode_mu_law,
     list_calls,
-    read_speech,
     resample,
     start_sipp,
     start_telephone_cluster,
     wait_for_lines,
 )
 
-CALL_COUNT, MAX_ADDED_DELAY_MS, MIN_MATCHED_PERCENT = 100, 50, 95
+CALL_COUNT, MAX_ADDED_DELAY_MS, MIN_HEARD_PERCENT = 100, 50, 95
 DURATION_S, WARM_UP_S = 12, 3
 # The channels that the calls are spread over, and the callers who talk without a pause.
 LOADS = {"idle": (0, 0), "conferences": (20, 20), "dialogues": (50, 50), "everyone": (50, 100)}
@@ -44,7 +43,8 @@ LOADS = {"idle": (0, 0), "conferences": (20, 20), "dialogues": (50, 50), "everyo
 TARGET_LOADS = ["idle", "conferences", "dialogues"]
 # The other callers send the noise of a quiet room, at -55 dBFS.
 ROOM_NOISE = np.random.default_rng(1).normal(0, 58, len(REFERENCE_SPEECH))
-SPEECH = read_speech(SAMPLE_RATE)
+# Every path gets the band that a telephone carries.
+SPEECH = resample(REFERENCE_SPEECH, NARROWBAND_RATE, SAMPLE_RATE)
 BLOCK_LENGTH = 240
 
 
@@ -153,9 +153,23 @@ class Probe:
         offset = round((start - self.started_at) * SAMPLE_RATE)
         mouth = np.resize(np.roll(self.speech, -offset), DURATION_S * SAMPLE_RATE) / 32768
         return {
-            name: summarize_delays(measure_delays_ms(mouth, listener.get_audio(start)))
-            for name, listener in self.listeners.items()
+            name: measure_path(mouth, ear.get_audio(start)) for name, ear in self.listeners.items()
         }
+
+
+def measure_path(mouth: np.ndarray, ear: np.ndarray) -> dict[str, float]:
+    """Returns the delay, and the share of the speech's frames that arrive with half their level."""
+    delay = summarize_delays(measure_delays_ms(mouth, ear))
+    shift, count = round(min(delay["p50_ms"], 500) * SAMPLE_RATE / 1000), 50 * (DURATION_S - 1)
+    spoken, heard = (
+        part[: 960 * count].reshape(count, -1).std(axis=1) for part in (mouth, ear[shift:])
+    )
+    is_heard = (heard > spoken / 2)[spoken > MIN_SPEECH_RMS][5:]
+    return {
+        "p50_ms": delay["p50_ms"],
+        "p95_ms": delay["p95_ms"],
+        "heard_percent": round(100 * is_heard.mean(), 1),
+    }
 
 
 def read_cpu_s(process_id: int) -> float:
@@ -193,8 +207,8 @@ def measure_load(cluster: Cluster, probe: Probe, name: str) -> list[str]:
         added_ms = delay["p95_ms"] - delays["headset_to_headset"]["p50_ms"]
         if added_ms > MAX_ADDED_DELAY_MS * path.count("telephone") and "telephone" in path:
             misses.append(f"{path} adds {added_ms:.0f} ms")
-        if delay["matched_percent"] < MIN_MATCHED_PERCENT:
-            misses.append(f"{path} carries {delay['matched_percent']}% of the speech")
+        if delay["heard_percent"] < MIN_HEARD_PERCENT:
+            misses.append(f"{path} carries {delay['heard_percent']}% of the speech")
     print(json.dumps(figures))
     require(lambda: len(list_calls(cluster)) == 3, "the end of the calls")
     return [f"{name}: {miss}" for miss in misses if name in TARGET_LOADS]
@@ -205,7 +219,7 @@ def run_benchmark(cluster: Cluster, _is_control: bool) -> str:
     *other_cores, bridge_core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, other_cores)
     extensions = {f"7{index:02}": 6 for index in range(50)} | {"800": 2, "801": 2}
-    settings = 'peers = [{ address = "127.3.1.0/24" }]'
+    settings = 'peers = [{ address = "127.3.1.0/24" }]\nmax_calls = 200'
     channels = [f"Channel {extension}" for extension in extensions]
     prefix = ["taskset", "--cpu-list", str(bridge_core)]
     start_telephone_cluster(cluster, settings, channels, command_prefix=prefix)

@@ -79,6 +79,7 @@ acceptance-audio: .venv/acceptance.installed
 
 # Needs root, for network namespaces.
 acceptance-bridge:
+	@tools/install-packages.sh asterisk-core-sounds-en-g722
 	QUAYVOX=$(QUAYVOX) PYTHONPATH=tools $(PYTHON) testing/processes/check_bridge_speed.py
 	cargo run --locked --release --package quayvox-telephony --example codec_cost -- \
 		/usr/share/pocketsphinx/test/data/librivox/sense_and_sensibility_01_austen_64kb-0870.wav

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Usage: PYTHONPATH=tools check_bridge_speed.py [--case LOAD[,LOAD...]] [--keep]
 
-Confines a bridge to one core, and loads it with 100 calls from SIPp that carry recorded speech in
-G.711. For each load it prints the bridge's CPU time, and the delay that the bridge adds: that from
+Confines a bridge to one core, and loads it with 100 calls from SIPp that carry recorded speech.
+For each load it prints the bridge's CPU time, and the delay that the bridge adds: that from
 mouth to ear between a telephone and a headset, less that between two headsets. The telephone sends
 packets of 20 ms, and plays each as it arrives. QUAYVOX names the program. The exit status is that
 of run_case.py.
@@ -38,9 +38,18 @@ from testbed.telephone import (
 CALL_COUNT, MAX_ADDED_DELAY_MS, MIN_HEARD_PERCENT = 100, 50, 95
 DURATION_S, WARM_UP_S = 12, 3
 # The channels that the calls are spread over, and the callers who talk without a pause.
-LOADS = {"idle": (0, 0), "conferences": (20, 20), "dialogues": (50, 50), "everyone": (50, 100)}
+LOADS = {
+    "idle": (0, 0),
+    "conferences": (20, 20),
+    "dialogues": (50, 50),
+    "wideband": (50, 50),
+    "everyone": (50, 100),
+}
 # Nobody can follow a call in which both ends always talk, so that load has no target.
-TARGET_LOADS = ["idle", "conferences", "dialogues"]
+TARGET_LOADS = ["idle", "conferences", "dialogues", "wideband"]
+# The speech and the silence of the load "wideband", from asterisk-core-sounds-en-g722.
+PROMPT_DIRECTORY = Path("/usr/share/asterisk/sounds/en")
+G722_FILES = ["demo-instruct.g722", "silence/10.g722"]
 # The other callers send the noise of a quiet room, at -55 dBFS.
 ROOM_NOISE = np.random.default_rng(1).normal(0, 58, len(REFERENCE_SPEECH))
 # Every path gets the band that a telephone carries.
@@ -183,14 +192,15 @@ def measure_load(cluster: Cluster, probe: Probe, name: str) -> list[str]:
     extensions = [
         f"7{index % channel_count:02}" for index in range(CALL_COUNT * bool(channel_count))
     ]
-    groups = [
-        (extensions[:talker_count], REFERENCE_SPEECH),
-        (extensions[talker_count:], ROOM_NOISE),
-    ]
+    if name == "wideband":
+        payload_type, audio = 9, [(PROMPT_DIRECTORY / file).read_bytes() for file in G722_FILES]
+    else:
+        payload_type, audio = 0, [encode_mu_law(part) for part in (REFERENCE_SPEECH, ROOM_NOISE)]
+    groups = zip([extensions[:talker_count], extensions[talker_count:]], audio, strict=True)
     duration_s = DURATION_S + WARM_UP_S + 10
     callers = [
-        start_sipp(cluster, numbers, duration_s, "-r", "20", samples=samples)
-        for numbers, samples in groups
+        start_sipp(cluster, numbers, duration_s, "-r", "20", audio=data, payload_type=payload_type)
+        for numbers, data in groups
         if numbers
     ]
     require(lambda: len(list_calls(cluster)) == len(extensions) + 3, "all calls")

@@ -242,16 +242,21 @@ def find_missing_audio(phone, headset):
 
 
 def start_sipp(
-    cluster, extensions, duration_s, *options, samples=REFERENCE_SPEECH, media_address=None
+    cluster, extensions, duration_s, *options, audio=None, payload_type=0, media_address=None
 ):
-    """Calls each of `extensions`, and repeats `samples` at 8 kHz, unless the RTP is left to the
-    socket at `media_address`. The process's exit status is 0 if every call succeeded."""
+    """Calls each of `extensions`, and repeats the encoded `audio`, by default speech in PCMU,
+    unless the RTP is left to the socket at `media_address`.
+
+    The process's exit status is 0 if every call succeeded.
+    """
     address = f"127.3.1.{next(HOST_NUMBERS)}"
     directory = cluster.directory / f"sipp-{address}"
     directory.mkdir()
-    (directory / "caller.ulaw").write_bytes(encode_mu_law(samples))
+    (directory / "audio").write_bytes(audio or encode_mu_law(REFERENCE_SPEECH))
     (directory / "extensions.csv").write_text("\n".join(["SEQUENTIAL", *extensions, ""]))
-    scenario = (FILE_DIRECTORY / "caller.xml").read_text()
+    scenario = (
+        (FILE_DIRECTORY / "caller.xml").read_text().replace("PAYLOAD_TYPE", str(payload_type))
+    )
     if media_address:
         scenario = re.sub("<nop>.*</nop>", "", scenario).replace("[media_ip]", media_address[0])
         scenario = scenario.replace("[rtpstream_audio_port]", str(media_address[1]))

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Calls the next extension of -inf with PCMU, repeats the file caller.ulaw for the duration of SIPp's -d, and hangs up. -->
+<!-- Calls the next extension of -inf, repeats the file "audio" for the duration of SIPp's -d, and hangs up. -->
 <scenario name="caller">
   <send retrans="500"><![CDATA[
       INVITE sip:[field0]@[remote_ip]:[remote_port] SIP/2.0
@@ -18,7 +18,7 @@
       s=-
       c=IN IP4 [media_ip]
       t=0 0
-      m=audio [rtpstream_audio_port] RTP/AVP 0
+      m=audio [rtpstream_audio_port] RTP/AVP PAYLOAD_TYPE
   ]]></send>
   <recv response="100" optional="true"/>
   <recv response="180" optional="true"/>
@@ -33,7 +33,7 @@
       Max-Forwards: 70
       Content-Length: 0
   ]]></send>
-  <nop><action><exec rtp_stream="caller.ulaw,-1,0"/></action></nop>
+  <nop><action><exec rtp_stream="audio,-1,PAYLOAD_TYPE"/></action></nop>
   <pause/>
   <send retrans="500"><![CDATA[
       BYE [next_url] SIP/2.0

@@ -23,7 +23,8 @@ a standard headset costs one comparison for each frame. What an admin allows is 
 a path to a pooled device's own record, which its view lacks.
 
 The gate is unchanged. It knows users, not headsets, so the talker's own relays drop the frame, where they also check its identity. They
-drop a page's frame whose grant is newer than their snapshot, instead of holding it: a held frame has lost its session.
+drop a page's frame whose grant they do not know, instead of holding it: a held frame has lost its session. The first rule, "newer than the snapshot", would have silenced
+pages on a cut-off relay that serves them by their stated rights.
 The engine applies the same predicate to its own view, so that a burst ends with an error, and supervision calls the page a listener.
 
 "Never in a safety-critical channel" is an invariant of the editor, checked after a join, a patch and a change of the flag. Rosters, undo, schedules and
@@ -49,7 +50,7 @@ The other tests concern only consoles (their sessions, sites and shared selectio
 
 ## Tests
 
-- The checkers' model gives a page no speak right on a lift, and half of the simulated pages ignore their profile. 300 such seeds (12 to 3,899 in steps of 13) pass.
+- The checkers' model gives a page no speak right on a lift, and half of the simulated pages ignore their profile. Without the relays' check, 48 of the first 100 such seeds fail as `unrouted`.
 - A test reads every endpoint from the router's OpenAPI document, and calls it with a worker's and a guest's certificate and token. Its first run on new endpoints found that a bridge's two parsed
   their bodies before they authenticated.
 - A wrong guess: new operations passed the editor's tests, yet relays stayed at the old version, because the operation's tag was missing from prost's list of a oneof's tags. The editor's tests now

@@ -2,11 +2,11 @@
 
 use quayvox_protocol::distribution::{RelayReport, RelayToControl};
 use quayvox_protocol::storage::Entries;
-use quayvox_routing::operation::{RemovePatch, SetNodeRoom};
+use quayvox_routing::operation::{AddExternalUser, AllowPages, RemovePatch, SetNodeRoom};
 use quayvox_routing::{Change, Operation, Role};
 
 use super::cluster::{Cluster, build_add_node};
-use crate::{Command, Outcome, RULES_VERSION, Refusal, Request, ScheduledChange};
+use crate::{Command, EnrolmentToken, Outcome, RULES_VERSION, Refusal, Request, ScheduledChange};
 
 /// Returns a group whose log has only entries of the previous release, and whose node 3 still runs it.
 fn start_mixed_cluster() -> Cluster {
@@ -56,6 +56,10 @@ fn a_field_that_the_previous_release_would_ignore_is_refused() {
         Command::from(&Change::from_iter([split])),
         Command::Schedule(ScheduledChange { has_roster_options: true, ..Default::default() }),
         Command::Provision(Box::default()),
+        Command::AddGuest(Box::default()),
+        Command::AddEnrolmentToken(EnrolmentToken { is_for_page: true, ..Default::default() }),
+        Command::from(&Change::from_iter([AllowPages::default()])),
+        Command::from(&Change::from_iter([AddExternalUser::default()])),
     ] {
         let outcome = cluster.execute_request(1, Request::new("key", command));
         assert_eq!(outcome, Outcome::Refused(Refusal::UpgradeIncomplete));

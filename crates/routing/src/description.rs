@@ -111,7 +111,8 @@ pub fn describe_operation(operation: &Operation) -> String {
         O::StartCall(StartCall { caller, callee }) => {
             format!("start a call from {caller} to {callee}")
         }
-        O::SetLine(SetLine { user, line, .. }) => format!(
+        O::SetLine(SetLine { user, line: None, .. }) => format!("take {user} off its line"),
+        O::SetLine(SetLine { user, line: Some(line), .. }) => format!(
             "set up {user} on line {}{}{}",
             line.name,
             format_field("extension", &line.extension),

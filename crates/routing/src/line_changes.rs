@@ -35,8 +35,9 @@ impl Snapshot {
                     operations.extend(derive_update(user, &name, site));
                 }
             }
-            operations
-                .push(SetLine { user: name.clone(), line: line.clone().into(), index }.into());
+            operations.push(
+                SetLine { user: name.clone(), line: Some(line.clone().into()), index }.into(),
+            );
             if call.is_none() {
                 let channels = entry.map_or(&[][..], |entry| &entry.user.channels);
                 operations.extend(self.derive_memberships(&name, channels, line.target));
@@ -127,7 +128,11 @@ impl Snapshot {
 }
 
 pub fn derive_line_removal(slots: &[SlotUser]) -> Vec<Operation> {
-    slots.iter().map(|entry| RemoveUser { user: entry.user.name.to_string() }.into()).collect()
+    let names = slots.iter().map(|entry| entry.user.name.to_string());
+    let removals = names.map(|user| {
+        [SetLine { user: user.clone(), line: None, index: 0 }.into(), RemoveUser { user }.into()]
+    });
+    removals.flatten().collect()
 }
 
 fn derive_update(user: &User, name: &str, site: Option<String>) -> Option<Operation> {

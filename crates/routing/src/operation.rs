@@ -285,9 +285,10 @@ define_operations! { public {
         #[prost(uint32, repeated, tag = 2)] pub sites: Vec<u32>,
     }
     /// Makes a user with the profile `line` slot `index` of a bridge's line, or changes the slot.
+    /// Without `line`, the user stops being a slot, and can be removed.
     SetLine = 320 {
         #[prost(string, tag = 1)] pub user: String,
-        #[prost(message, required, boxed, tag = 2)] pub line: Box<crate::Line>,
+        #[prost(message, optional, boxed, tag = 2)] pub line: Option<Box<crate::Line>>,
         #[prost(uint32, tag = 3)] pub index: u32,
     }
     /// Records the telephone call of a line's slot, or its end.

@@ -47,7 +47,7 @@ fn derive_correction(state: &NodeState, entry: SlotUser) -> Option<(String, Vec<
     let build_actor = |bridge| format!("bridge:{}", state.get_node_name(bridge));
     // A restore brings back the headsets of the backup's bridges.
     if user.headsets != snapshot.collect_bridge_headsets() {
-        let (user, line) = (user.name.to_string(), slot.line.clone().into());
+        let (user, line) = (user.name.to_string(), Some(slot.line.clone().into()));
         return Some(("bridge".into(), vec![SetLine { user, line, index: slot.index }.into()]));
     }
     let Some(recorded) = &slot.call else {

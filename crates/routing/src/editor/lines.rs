@@ -10,6 +10,10 @@ impl Snapshot {
             let (name, profile) = (user.name.to_string(), user.profile);
             return Err(OperationError::UnexpectedProfile { name, profile });
         }
+        let Some(line) = line else {
+            self.edit_user(user.id).line = None;
+            return Ok(());
+        };
         line.validate_settings().map_err(OperationError::InvalidLine)?;
         let (call, line) =
             (user.line.as_ref().and_then(|slot| slot.call.clone()), Line::clone(line));

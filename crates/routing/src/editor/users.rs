@@ -118,6 +118,12 @@ impl Snapshot {
 
     pub(super) fn remove_user(&mut self, name: &str, edits: &mut RightEdits) -> EditResult {
         let id = self.resolve_user(name)?;
+        if let Some(slot) = &self.users[&id].line {
+            return Err(OperationError::InvalidLine(format!(
+                "it belongs to line {:?}; drop the call, or let an admin remove the line",
+                slot.line.name
+            )));
+        }
         self.end_holding(id);
         self.end_call(id);
         for channel in self.users[&id].channels.clone() {

@@ -119,6 +119,8 @@ fn an_edit_renames_moves_and_resizes_a_line_but_leaves_a_call_in_its_channel() {
     let busy = set_call(&idle, Some(build_call("", 1))).unwrap();
     let edited = put_line(&busy, "phone", build_telephone("Desk", 2), 2).unwrap();
     assert_eq!(describe_slots(&edited), ["Desk #1: 2001 in Gate", "Desk #2 in Yard"]);
+    let error = apply_operations(&edited, vec![RemoveUser { user: "Desk #2".into() }.into()]);
+    assert!(error.unwrap_err().contains("belongs to line \"Desk\""));
     let removal = derive_line_removal(&edited.find_line("Desk").unwrap());
     assert_eq!(apply_operations(&edited, removal).unwrap().users.len(), 1);
 }
@@ -178,7 +180,7 @@ fn a_slot_has_exactly_the_headsets_of_the_bridges() {
     assert_eq!(get_headsets(&apply_operations(&snapshot, replacement).unwrap()), [HeadsetId(2)]);
     let enrolment = AddHeadset { user: "Phone".into(), headset: 9 }.into();
     assert!(apply_operations(&snapshot, vec![enrolment]).is_err());
-    let (user, line) = ("Anna".into(), build_telephone("Desk", 1).into());
+    let (user, line) = ("Anna".into(), Some(build_telephone("Desk", 1).into()));
     assert!(apply_operations(&snapshot, vec![SetLine { user, line, index: 0 }.into()]).is_err());
 }
 

@@ -106,11 +106,24 @@ impl From<CodecMode> for EncoderConfig {
     }
 }
 
+/// Where a talker's audio comes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AudioSource {
+    #[default]
+    Microphone,
+    WidebandCall,
+    /// It has nothing above 4 kHz.
+    NarrowbandCall,
+}
+
 impl EncoderConfig {
-    /// For a source with nothing above 4 kHz. It then scores the same at a third of the CPU time.
-    /// See `journal/telephone-calls.md`.
-    pub fn to_narrowband(self) -> Self {
-        Self { is_narrowband: true, complexity: 1, ..self }
+    /// One core encodes many calls, so they get a low complexity. See `journal/telephone-calls.md`.
+    pub fn from_source(source: AudioSource, mode: CodecMode) -> Self {
+        let is_narrowband = source == AudioSource::NarrowbandCall;
+        match source {
+            AudioSource::Microphone => mode.into(),
+            _ => Self { is_narrowband, complexity: 1, ..mode.into() },
+        }
     }
 }
 
@@ -152,4 +165,17 @@ impl Encoder {
     pub fn reset_state(&mut self) -> Result<(), CodecError> {
         Ok(self.0.reset()?)
     }
+}
+
+#[test]
+fn only_a_narrowband_call_is_encoded_in_narrowband() {
+    use AudioSource::*;
+    let samples = std::array::from_fn(|index| (index as f32 / 10.0).sin() / 4.0);
+    let configurations = [Microphone, WidebandCall, NarrowbandCall].map(|source| {
+        let mut encoder =
+            Encoder::new(EncoderConfig::from_source(source, CodecMode::Silk)).unwrap();
+        encoder.encode_frame(&samples).unwrap().as_bytes()[0] >> 3
+    });
+    // SILK with 20 ms frames is 9 in wideband, and 1 in narrowband (RFC 6716, section 3.1).
+    assert_eq!(configurations, [9, 9, 1]);
 }

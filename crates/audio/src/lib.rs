@@ -27,7 +27,9 @@ mod time;
 mod tone;
 mod voice_detector;
 
-pub use codec::{CodecError, CodecMode, Encoder, EncoderConfig, MAX_ENCODED_FRAME_SIZE, Payload};
+pub use codec::{
+    AudioSource, CodecError, CodecMode, Encoder, EncoderConfig, MAX_ENCODED_FRAME_SIZE, Payload,
+};
 pub use cue::{Cue, CuePlayer};
 pub use decoder::Decoder;
 #[cfg(feature = "echo-cancellation")]

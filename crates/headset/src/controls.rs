@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayvox_audio::{Cue, EchoFilter};
+use quayvox_audio::{AudioSource, Cue, EchoFilter};
 use quayvox_protocol::access::{
     AlertId, DispatchCall, MAX_REQUEST_TEXT_LENGTH, RequestAction, RequestKind,
 };
@@ -72,10 +72,9 @@ impl Headset {
         self.transmitter.set_echo_filter(filter);
     }
 
-    /// States that the microphone has nothing above 4 kHz, as with G.711. From the next burst on,
-    /// encoding then costs a third of the CPU time.
-    pub fn set_narrowband(&mut self, is_narrowband: bool) {
-        self.transmitter.set_narrowband(is_narrowband);
+    /// Adapts the encoder to `source`, from the next burst on.
+    pub fn set_audio_source(&mut self, source: AudioSource) {
+        self.transmitter.set_audio_source(source);
     }
 
     /// Returns how many more samples `capture` needs to complete a frame. Until the microphone has

@@ -5,7 +5,10 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use quayvox_audio::{Decoder, Encoder, EncoderConfig, FRAME_DURATION, FrameSamples, VoiceDetector};
+use quayvox_audio::{
+    AudioSource, CodecMode, Decoder, Encoder, EncoderConfig, FRAME_DURATION, FrameSamples,
+    VoiceDetector,
+};
 use quayvox_protocol::time::LocalTime;
 use quayvox_telephony::{
     Codec, PayloadFormat, RtpReceiver, RtpSender, SourceFilter, SrtpKey, SrtpSuite,
@@ -29,14 +32,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let mut detector = VoiceDetector::default();
     print_cost("detect voice", |index| _ = black_box(detector.process_frame(frames[index])));
-    let config = EncoderConfig::default();
-    for (name, config) in [("wideband", config), ("narrowband", config.to_narrowband())] {
+    for source in [AudioSource::Microphone, AudioSource::WidebandCall, AudioSource::NarrowbandCall]
+    {
+        let config = EncoderConfig::from_source(source, CodecMode::Silk);
         let (mut encoder, mut decoder, mut payloads) =
             (Encoder::new(config)?, Decoder::new()?, vec![]);
-        print_cost(&format!("channel {name} encode"), |index| {
+        print_cost(&format!("{source:?} encode"), |index| {
             payloads.extend(encoder.encode_frame(frames[index]))
         });
-        print_cost(&format!("channel {name} decode"), |index| {
+        print_cost(&format!("{source:?} decode"), |index| {
             _ = decoder.decode_frame(payloads[index].as_bytes(), &mut output)
         });
     }

@@ -1,6 +1,6 @@
 //! One telephone call and its headset: each follows the other's state, and they exchange audio.
 
-use quayvox_audio::{Cue, CuePlayer, FRAME_SAMPLE_COUNT};
+use quayvox_audio::{AudioSource, Cue, CuePlayer, FRAME_SAMPLE_COUNT};
 use quayvox_headset::TalkMode;
 use quayvox_protocol::time::LocalTime;
 use quayvox_telephony::Codec;
@@ -42,7 +42,10 @@ impl BridgedCall {
         {
             self.call.answer();
         }
-        self.headset.set_narrowband(self.call.get_codec().is_some_and(Codec::is_narrowband));
+        let is_narrowband = self.call.get_codec().is_some_and(Codec::is_narrowband);
+        let source =
+            if is_narrowband { AudioSource::NarrowbandCall } else { AudioSource::WidebandCall };
+        self.headset.set_audio_source(source);
         self.update_talk_button();
 
         let mut samples = [0.0; FRAME_SAMPLE_COUNT];

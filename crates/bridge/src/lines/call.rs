@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use quayvox_audio::AudioSource;
 use quayvox_headset::{CallState, CallStatus, Event, TalkMode};
 use quayvox_protocol::machine::Timed;
 use quayvox_protocol::time::LocalTime;
@@ -250,8 +251,8 @@ impl LineHeadset {
         has_talker && self.carries_speech()
     }
 
-    pub fn set_narrowband(&mut self, is_narrowband: bool) {
-        self.get_headset_mut().stack.engine.set_narrowband(is_narrowband);
+    pub fn set_audio_source(&mut self, source: AudioSource) {
+        self.get_headset_mut().stack.engine.set_audio_source(source);
     }
 
     /// The default is push-to-talk.

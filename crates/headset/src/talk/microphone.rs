@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_audio::{
-    CodecMode, Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, GainControl,
+    AudioSource, CodecMode, Encoder, EncoderConfig, FRAME_SAMPLE_COUNT, FrameSamples, GainControl,
     IdleAttenuator, Payload, VoiceDetector, apply_fade_in, apply_fade_out, clamp_sample,
     convert_samples_to_duration, measure_rms,
 };
@@ -58,7 +58,7 @@ pub(super) struct Microphone {
     /// Exists only during a burst, so no audio of one burst reaches the next one's channel.
     encoder: Option<Encoder>,
     codec_mode: CodecMode,
-    pub is_narrowband: bool,
+    pub source: AudioSource,
 }
 
 impl Microphone {
@@ -75,7 +75,7 @@ impl Microphone {
             idle_attenuator: IdleAttenuator::default(),
             encoder: None,
             codec_mode: CodecMode::default(),
-            is_narrowband: false,
+            source: AudioSource::default(),
         }
     }
 
@@ -177,9 +177,7 @@ impl Microphone {
         // Another mode shifts the audio by 4 ms, so it waits for a pause.
         if self.encoder.is_none() || mode != self.codec_mode && !frame.level.may_be_speech() {
             self.codec_mode = mode;
-            let config = EncoderConfig::from(mode);
-            let config = if self.is_narrowband { config.to_narrowband() } else { config };
-            self.encoder = Encoder::new(config).ok();
+            self.encoder = Encoder::new(EncoderConfig::from_source(self.source, mode)).ok();
             apply_fade_in(samples);
         }
         let payload = self.encoder.as_mut().and_then(|encoder| encoder.encode_frame(samples).ok());

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayvox_audio::{
-    Cue, EchoFilter, FRAME_SAMPLE_COUNT, Payload, SAMPLE_RATE, convert_samples_to_duration,
-    measure_peak,
+    AudioSource, Cue, EchoFilter, FRAME_SAMPLE_COUNT, Payload, SAMPLE_RATE,
+    convert_samples_to_duration, measure_peak,
 };
 use quayvox_protocol::datagram::{FRAME_DURATION, SpeechLevel, Stamp};
 use quayvox_protocol::time::LocalTime;
@@ -124,8 +124,8 @@ impl Transmitter {
         self.sender.echo_filter = Some(filter);
     }
 
-    pub fn set_narrowband(&mut self, is_narrowband: bool) {
-        self.sender.get_microphone().is_narrowband = is_narrowband;
+    pub fn set_audio_source(&mut self, source: AudioSource) {
+        self.sender.get_microphone().source = source;
     }
 
     pub fn get_filter_delay(&self) -> Duration {

@@ -22,6 +22,10 @@ impl ChannelId {
         self.0.checked_sub(ALERT_FLAG).filter(|_| self.get_evacuated_site().is_none()).map(UserId)
     }
 
+    pub fn is_emergency(self) -> bool {
+        self.get_alert_sender().is_some()
+    }
+
     /// Returns whether relays derive the channel, from an emergency or an evacuation.
     pub fn is_alert(self) -> bool {
         self.0 >= ALERT_FLAG

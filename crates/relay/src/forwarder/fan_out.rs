@@ -323,7 +323,7 @@ impl Forwarder {
                 talker_indices.push(index);
                 continue;
             }
-            if route.channel.get_alert_sender().is_some() {
+            if route.channel.is_emergency() {
                 let floor = listener.emergency_floor.get_or_insert_default();
                 if !floor.admit_frame(now, &frame.stamp, listener.user) {
                     self.counters.count_drop(DropReason::TalkerLimit);

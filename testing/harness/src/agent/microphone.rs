@@ -29,7 +29,7 @@ struct PendingBurst {
 
 /// Returns the channel of the emergency that has the microphone.
 fn find_emergency_channel(headset: &Headset) -> Option<ChannelId> {
-    headset.get_talk_channel().filter(|channel| channel.is_alert() && headset.is_talking())
+    headset.get_talk_channel().filter(|channel| channel.is_emergency() && headset.is_talking())
 }
 
 impl PendingBurst {
@@ -41,7 +41,9 @@ impl PendingBurst {
         record: &mut HeadsetRecord,
     ) -> Result<(), TalkError> {
         // The wearer relies on the last announcement, even one from before a restart.
-        if record.get_announced_channel() != Some(self.channel) {
+        if let Some(site) = self.channel.get_evacuated_site() {
+            headset.address_evacuation(now, site).map_err(|_| TalkError::NoSpeakRight)?;
+        } else if record.get_announced_channel() != Some(self.channel) {
             headset.select_channel(self.channel)?;
             record.talk_events.push(TalkEvent::Selected { channel: self.channel });
         }
@@ -104,14 +106,14 @@ impl Microphone {
 
     /// Returns whether the wearer holds the talk button.
     pub fn has_scheduled_speech(&self) -> bool {
-        self.bursts.front().is_some_and(|burst| burst.has_record && !burst.channel.is_alert())
+        self.bursts.front().is_some_and(|burst| burst.has_record && !burst.channel.is_emergency())
     }
 
     /// The wearer speaks for as long as an emergency has the microphone, except in scheduled bursts.
     pub fn follow_emergency(&mut self, now: HarnessTime, headset: &Headset) {
         let channel = find_emergency_channel(headset).filter(|_| !self.has_scheduled_speech());
         let Some(channel) = channel else { return };
-        self.bursts.pop_front_if(|burst| burst.channel.is_alert());
+        self.bursts.pop_front_if(|burst| burst.channel.is_emergency());
         self.bursts.push_front(PendingBurst {
             channel,
             start: now,
@@ -129,7 +131,7 @@ impl Microphone {
         let is_over = find_emergency_channel(headset).is_none()
             || self.bursts.get(1).is_some_and(|next| next.start < self.deadline);
         let is_finished =
-            self.bursts.pop_front_if(|burst| burst.channel.is_alert() && is_over).is_some();
+            self.bursts.pop_front_if(|burst| burst.channel.is_emergency() && is_over).is_some();
         if is_finished {
             self.schedule_next_burst();
         }
@@ -138,7 +140,7 @@ impl Microphone {
 
     /// The button stays down, so that it is the product that must stop the speech.
     pub fn cancel_bursts(&mut self) {
-        self.bursts.iter_mut().for_each(|burst| burst.is_cancelled = !burst.channel.is_alert());
+        self.bursts.iter_mut().for_each(|burst| burst.is_cancelled = !burst.channel.is_emergency());
     }
 
     pub fn capture_frame(
@@ -174,7 +176,7 @@ impl Microphone {
         let is_first = has_button
             && !burst.has_started_burst
             && burst.start_burst(end_time, headset, record).is_ok();
-        let is_emergency = burst.channel.is_alert();
+        let is_emergency = burst.channel.is_emergency();
         let has_other_burst = !is_emergency && find_emergency_channel(headset).is_some();
         if has_other_burst || !devices.is_working(self.deadline, DeviceKind::Microphone) {
             // The engine gets no samples.
@@ -197,7 +199,10 @@ impl Microphone {
     fn finish_burst(&mut self, now: LocalTime, headset: &mut Headset) {
         headset.release_talk(now);
         headset.set_talk_mode(now, TalkMode::PushToTalk);
-        self.bursts.pop_front();
+        if self.bursts.pop_front().is_some_and(|burst| burst.channel.get_evacuated_site().is_some())
+        {
+            headset.hang_up(now);
+        }
         self.schedule_next_burst();
         self.follow_emergency(self.captured_until, headset);
     }

@@ -123,7 +123,8 @@ impl Recorder {
     /// `captured_at` only selects the frame of the current burst; the schedule gives its time.
     pub fn record_capture(&mut self, stamp: FrameStamp, captured_at: HarnessTime) {
         // A press ends an emergency's burst after the next record has begun.
-        let is_same_kind = |channel: ChannelId| channel.is_alert() == stamp.channel.is_alert();
+        let is_same_kind =
+            |channel: ChannelId| channel.is_emergency() == stamp.channel.is_emergency();
         let burst = self.record.bursts.iter_mut().rfind(|burst| is_same_kind(burst.channel));
         let Some(burst) = burst else { return };
         let frame_index =

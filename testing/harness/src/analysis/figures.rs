@@ -58,6 +58,7 @@ pub(super) fn build_report(index: &HistoryIndex, totals: Totals) -> Report {
         evacuation_ms: compute_quantiles(super::checkers::evacuations::iter_evacuation_delays(
             index,
         )),
+        evacuation_voice_percent: totals.evacuation_voice.compute_percent(),
         emergency_voice_percent: EmergencyVoicePercent {
             crew: totals.emergency_voice[0].compute_percent(),
             dispatcher: totals.emergency_voice[1].compute_percent(),

@@ -125,6 +125,8 @@ pub(super) struct HistoryIndex<'a> {
     /// Each user's first headset, which is the one that talks.
     pub headsets: FxHashMap<UserId, IndexedHeadset<'a>>,
     pub second_headsets: FxHashMap<UserId, IndexedHeadset<'a>>,
+    /// Those of `headsets` whose user is a dispatcher.
+    pub dispatchers: Vec<UserId>,
     pub channels: FxHashMap<ChannelId, IndexedChannel>,
     /// In event order.
     pub site_faults: Vec<SiteFault>,
@@ -148,8 +150,13 @@ impl<'a> HistoryIndex<'a> {
         let channels = population.channels.iter().map(|spec| {
             (spec.id, IndexedChannel { group_index: spec.group_index, bursts: Vec::new() })
         });
+        let dispatchers = population
+            .users
+            .iter()
+            .filter(|user| user.dispatcher && records.contains_key(&(user.id, false)));
         let mut index = Self {
             history,
+            dispatchers: dispatchers.map(|user| user.id).collect(),
             model: RoutingModel::new(history),
             headsets,
             second_headsets,

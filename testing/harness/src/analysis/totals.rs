@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::checkers::audio::{ToneTotals, check_tones};
 use super::checkers::emergency_voice::{check_emergency_floor, count_emergency_pairs};
+use super::checkers::evacuation_voice::count_evacuation_pairs;
 use super::checkers::liveness::check_route_liveness;
 use super::checkers::warnings::check_warnings;
 use super::gaps::{GapTotals, Gaps};
@@ -37,6 +38,7 @@ pub(super) struct Totals {
     pub last_frames: PairCounts,
     /// Of crews, then of dispatchers.
     pub emergency_voice: [PairCounts; 2],
+    pub evacuation_voice: PairCounts,
     pub unreachable_count: u64,
     pub misses: BTreeMap<MissCause, u64>,
     pub gaps: GapTotals,
@@ -93,6 +95,7 @@ impl Totals {
         check_emergency_floor(index, listener, &mut self.violations);
         self.emergency_voice[usize::from(listener.spec.dispatcher)] +=
             count_emergency_pairs(index, listener, &routes);
+        self.evacuation_voice += count_evacuation_pairs(index, listener, &routes);
         check_tones(index, listener, &routes, &mut self.tones, &mut self.violations);
     }
 
@@ -198,6 +201,7 @@ impl Totals {
         self.first_frames += other.first_frames;
         self.last_frames += other.last_frames;
         add_elementwise(&mut self.emergency_voice, other.emergency_voice);
+        self.evacuation_voice += other.evacuation_voice;
         self.unreachable_count += other.unreachable_count;
         other
             .misses

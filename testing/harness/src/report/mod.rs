@@ -47,6 +47,8 @@ pub struct Report {
     pub emergency_voice_percent: EmergencyVoicePercent,
     /// From the order to evacuate until each device at the site sounds it.
     pub evacuation_ms: Option<Quantiles>,
+    /// Of the pairs of a dispatcher's live voice with each device at the site, those on time.
+    pub evacuation_voice_percent: Option<f64>,
     pub election_count: usize,
     /// From a node's restart until it had caught up, or until the end of the run.
     pub node_recovery_ms: Option<Quantiles>,

@@ -103,6 +103,10 @@ impl Report {
             ("Emergency", format_quantiles(self.emergency_ms)),
             ("Evacuation", format_quantiles(self.evacuation_ms)),
             (
+                "Evacuation voice",
+                format_figures(2, &[(self.evacuation_voice_percent, "% on time")]),
+            ),
+            (
                 "Emergency voice",
                 format_figures(
                     2,

@@ -237,7 +237,10 @@ impl Scenario {
                 section.check_seconds("over_s", users.over_s)?;
                 (users.site, Some(users.for_s))
             }
-            Evacuate { site, for_s, .. } => (Some(site), Some(for_s)),
+            Evacuate { site, for_s, speech_s, .. } => {
+                section.check_range("speech_s", speech_s, 0.0..=45.0)?;
+                (Some(site), Some(for_s))
+            }
             ApplyBatch { count } => {
                 let offline_count = self.population.enrolled_users - self.population.online_users;
                 let requirement = format!("in 1..={offline_count}, the number of offline users");

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use quayvox_routing::{ChannelId, SiteId};
+
 use super::{Action, EvacuationOrder, HeadsetCommand, ScenarioScheduler, Task};
 use crate::history::OrderedEvacuation;
 use crate::scenario::EvacuationOrigin;
-use crate::time::{HarnessTime, Interval};
+use crate::time::{FRAME, HarnessTime, Interval};
 
 const API_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// An all-clear through the API is repeated for this long.
@@ -21,8 +23,7 @@ impl ScenarioScheduler {
         site: usize,
         by: EvacuationOrigin,
     ) -> Option<()> {
-        let mut users = self.history.population.users.iter();
-        let headset_index = users.position(|user| user.dispatcher && user.site == site)?;
+        let headset_index = self.find_dispatcher(site)?;
         let mut earlier = self.history.evacuations.iter().filter(|other| other.site == site);
         earlier.all(|other| other.interval.end + MIN_GAP < interval.start).then_some(())?;
         let evacuation_index = self.history.evacuations.len();
@@ -35,6 +36,31 @@ impl ScenarioScheduler {
             let command = HeadsetCommand::OrderEvacuation { is_start: Some(false) };
             self.tasks.push(interval.end, Task::Emit(Action::Headset { headset_index, command }));
         }
+        Some(())
+    }
+
+    fn find_dispatcher(&self, site: usize) -> Option<usize> {
+        self.history.population.users.iter().position(|user| user.dispatcher && user.site == site)
+    }
+
+    /// Interrupts the dispatcher's other speech. Returns `None` if the headset is not ready.
+    pub(super) fn address_evacuation(
+        &mut self,
+        now: HarnessTime,
+        site: usize,
+        speech_s: f64,
+    ) -> Option<()> {
+        let user_index = self.find_dispatcher(site)?;
+        let user = Some(&mut self.roster.users[user_index]).filter(|user| user.ready_at <= now)?;
+        let frame_count = (speech_s / FRAME.as_secs_f64()).ceil() as u32;
+        // An interrupted burst takes up to two more frames.
+        user.ready_at = now + FRAME * (frame_count + 3);
+        self.cancel_burst(now, user_index);
+        let channel = ChannelId::from_evacuated_site(SiteId(site as u32));
+        self.send_headset_command(
+            user_index,
+            HeadsetCommand::StartBurst { channel, start: now, frame_count },
+        );
         Some(())
     }
 

@@ -21,6 +21,7 @@ fn each_device_sounds_it_within_a_second_as_a_relay_crashes_and_speech_stays_on_
     let report = run_scenario("limits/evacuation", &overrides);
     assert!(
         report.evacuation_ms.unwrap().max <= 1000.0
+            && report.evacuation_voice_percent >= Some(99.0)
             && report.on_time_percent.all >= Some(99.0)
             && report.false_alarm_count == 0,
         "{}",

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use crate::analysis::index::{HistoryIndex, IndexedHeadset};
-use crate::analysis::model::Right;
+use crate::analysis::model::{Right, RoutingModel};
 use crate::analysis::route::Route;
 use crate::analysis::statistics::{PairCounts, Violations};
-use crate::history::PlayRun;
+use crate::history::{FrameStamp, PlayRun};
 use crate::report::ViolationKind;
 use crate::time::{FRAME_US, HarnessTime, Interval};
 use quayvox_routing::{Profile, Revision, UserId};
@@ -20,10 +20,7 @@ pub fn check_emergency_route(
     run: &PlayRun,
 ) -> Result<(), String> {
     let (model, stamp) = (&index.model, run.first_stamp);
-    let mut unmuted = model.iter_spans(stamp.talker, Right::Unmuted);
-    if !unmuted.any(|span| span.revisions.start <= stamp.grant && revision < span.revisions.end) {
-        return Err(format!("the talker was muted between grant {} and {revision}", stamp.grant));
-    }
+    check_unmuted(model, stamp, revision)?;
     let is_crew = model.get_spans(sender).iter().any(|span| {
         matches!(span.right, Right::Listen(_))
             && model.iter_spans(listener.spec.id, span.right).next().is_some()
@@ -41,6 +38,19 @@ pub fn check_emergency_route(
     Ok(())
 }
 
+/// For a talker whom no view names.
+pub(super) fn check_unmuted(
+    model: &RoutingModel,
+    stamp: FrameStamp,
+    revision: Revision,
+) -> Result<(), String> {
+    let mut unmuted = model.iter_spans(stamp.talker, Right::Unmuted);
+    if !unmuted.any(|span| span.revisions.start <= stamp.grant && revision < span.revisions.end) {
+        return Err(format!("the talker was muted between grant {} and {revision}", stamp.grant));
+    }
+    Ok(())
+}
+
 /// A play time includes the codec's lookahead, so a CELT frame that follows a cut SILK frame can
 /// have the earlier one.
 const MAX_LOOKAHEAD_DIFFERENCE: std::time::Duration = std::time::Duration::from_millis(4);
@@ -50,7 +60,7 @@ pub fn check_emergency_floor(
     listener: &IndexedHeadset,
     violations: &mut Violations,
 ) {
-    let runs = listener.record.plays.iter().filter(|run| run.first_stamp.channel.is_alert());
+    let runs = listener.record.plays.iter().filter(|run| run.first_stamp.channel.is_emergency());
     let mut runs = Vec::from_iter(runs);
     runs.sort_by_key(|run| run.start);
     let mut latest = None;
@@ -86,7 +96,7 @@ pub fn count_emergency_pairs(
     let mut intervals = Vec::new();
     for (sender, started_at) in first_starts {
         let bursts = index.headsets.get(&sender).into_iter().flat_map(|end| &end.record.bursts);
-        let bursts = bursts.filter(|burst| burst.channel.is_alert());
+        let bursts = bursts.filter(|burst| burst.channel.is_emergency());
         intervals.extend(bursts.filter_map(|burst| {
             Interval::new(burst.start, burst.get_capture_time(burst.frame_count))
                 .intersect(Interval::new(started_at, HarnessTime::NEVER))
@@ -102,7 +112,7 @@ pub fn count_emergency_pairs(
     let device_delay_us = (index.history.scenario.population.device_delay_ms * 1e3) as u64;
     for route in routes {
         for frame in &route.played {
-            if route.talker.get_burst(frame.key.burst_index).channel.is_alert() {
+            if route.talker.get_burst(frame.key.burst_index).channel.is_emergency() {
                 let delay_us =
                     frame.played_at.micros_since(route.talker.get_capture_time(frame.key));
                 counts.played += 1;

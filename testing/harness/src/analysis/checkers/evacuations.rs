@@ -48,6 +48,10 @@ pub fn check_evacuations(index: &HistoryIndex, violations: &mut Violations) {
     }
 }
 
+pub(super) fn may_confuse_sites(history: &History) -> bool {
+    history.scenario.network.wan.delay_median_ms < MIN_REMOTE_DELAY_MS
+}
+
 /// The rules that hold during any fault.
 fn check_soundings(
     index: &HistoryIndex,
@@ -56,12 +60,11 @@ fn check_soundings(
 ) {
     let (history, soundings) = (index.history, &headset.record.evacuations.soundings);
     let clock_error = Duration::from_micros(history.clock_error_us);
-    let may_confuse_sites = history.scenario.network.wan.delay_median_ms < MIN_REMOTE_DELAY_MS;
     for (sounding_index, sounding) in soundings.iter().enumerate() {
         let (id, Interval { start, end }) = (&sounding.id, sounding.interval);
         let orders = || history.evacuations.iter().filter(|ordered| ordered.site == sounding.site);
         if sounding.site != headset.spec.site {
-            if !may_confuse_sites {
+            if !may_confuse_sites(history) {
                 report(format!("sounded evacuation {id} of another site"));
             }
             continue;

@@ -6,6 +6,7 @@ pub mod durability;
 pub mod effect;
 pub mod emergency_voice;
 pub mod escalation;
+pub mod evacuation_voice;
 pub mod evacuations;
 pub mod liveness;
 pub mod playout;

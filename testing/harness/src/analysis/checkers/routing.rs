@@ -1,6 +1,7 @@
 //! A listener never plays a talker who is muted, or not routed to it, at its applied version.
 
 use super::emergency_voice::check_emergency_route;
+use super::evacuation_voice::check_evacuation_route;
 use crate::analysis::index::{HistoryIndex, IndexedHeadset};
 use crate::analysis::model::Right;
 use crate::history::PlayRun;
@@ -19,6 +20,9 @@ pub fn check_route(
     }
     if stamp.grant.lineage != revision.lineage {
         return Err(format!("the grant is {}, and the view is {revision}", stamp.grant));
+    }
+    if let Some(site) = stamp.channel.get_evacuated_site() {
+        return check_evacuation_route(index, (headset, revision), site, run);
     }
     if let Some(sender) = stamp.channel.get_alert_sender() {
         return check_emergency_route(index, (headset, revision), sender, run);

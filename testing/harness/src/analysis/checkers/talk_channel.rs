@@ -30,7 +30,7 @@ pub fn check_talk_channels(history: &History, model: &RoutingModel, violations: 
 fn check_open_microphone(record: &HeadsetRecord, violations: &mut Violations) {
     let presses = &record.emergencies.presses;
     let mut frame_counts = vec![0; presses.len() + 1];
-    for burst in record.bursts.iter().filter(|burst| burst.channel.is_alert()) {
+    for burst in record.bursts.iter().filter(|burst| burst.channel.is_emergency()) {
         for run in &burst.captures {
             for index in run.first_frame_index..run.first_frame_index + run.frame_count {
                 let end = burst.get_capture_time(index + 1);

@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 from testbed import RECORDERS, format_time, run_scenario, wait_until
+from testbed.roll_call import check_states
 
 IDLE_USERS = [f"idle-{index}" for index in range(32)]
 PREVIOUS_HEADSETS = ["Anna", "Carl", "Dora", "Eve", "Ida"]
@@ -164,6 +165,23 @@ class Upgrade:
         ):
             self.record_failure("an acknowledged emergency stays open")
 
+    def check_evacuation(self):
+        """A headset of 0.2.1 keeps working, and the roll call shows that it is not reached."""
+        current = [name for name in self.headsets if name not in [*PREVIOUS_HEADSETS, "Gus"]]
+        self.cluster.run_ctl("evacuation", "start", "north")
+        expected = dict.fromkeys(PREVIOUS_HEADSETS, "not_reached") | dict.fromkeys(
+            current, "played"
+        )
+        if failure := check_states(self.cluster, "north", expected, "with headsets of 0.2.1"):
+            self.record_failure(failure)
+        start = time.time()
+        listener, talker = self.headsets["Eve"], self.headsets["Dina"]
+        if not wait_until(lambda: listener.measure_audible_s(talker, start, time.time()) > 0.5, 10):
+            self.record_failure("a headset of 0.2.1 plays no speech during an evacuation")
+        self.cluster.run_ctl("evacuation", "end", "north")
+        for name in current:
+            self.headsets[name].require_event("evacuation_ended")
+
     def schedule_roster(self):
         """It becomes due during the next node's upgrade."""
         self.roster_count += 1
@@ -223,6 +241,7 @@ def run_upgrade(cluster, _is_control):
     for name in ("north-1", "south-1", "north-2", "south-2"):
         upgrade.upgrade_node(name)
         upgrade.check_features()
+    upgrade.check_evacuation()
     upgrade.stage = "after the upgrade of the headsets"
     for name in PREVIOUS_HEADSETS:
         upgrade.headsets[name].stop_process()

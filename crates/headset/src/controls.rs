@@ -324,17 +324,21 @@ impl Headset {
     /// Leaves or declines the call, and returns the next bursts to the selected channel. It needs no
     /// control majority. Declining a call does not end the answer to an emergency.
     pub fn hang_up(&mut self, now: LocalTime) {
-        if self.is_ringing() && self.get_answered_sender().is_some() {
+        if self.is_ringing() && self.has_alert_diversion() {
             return self.end_call(now);
         }
         self.end_conversations(now);
     }
 
-    /// Ends the effect of `answer_emergency`, and no call.
+    /// Ends the effect of `answer_emergency` or `address_evacuation`, and no call.
     pub fn leave_emergency(&mut self) {
-        if self.get_answered_sender().is_some() {
+        if self.has_alert_diversion() {
             self.divert_talk(None);
         }
+    }
+
+    fn has_alert_diversion(&self) -> bool {
+        self.transmitter.get_diversion().is_some_and(|diversion| !diversion.is_call())
     }
 
     /// Returns whether the talk button waits for a call that the control group has not started yet.

@@ -197,7 +197,9 @@ impl EvacuationLog {
         }
         events.extend(update.rows.iter().filter_map(|row| record.merge_row(row)));
         if let Some(end) = other.end.as_ref().filter(|_| record.evacuation.is_active()) {
-            (record.evacuation.end, record.evacuation.is_logged) = (Some(end.clone()), false);
+            // Two nodes may have signed the same start, and the end's signature covers one of those.
+            record.evacuation =
+                Evacuation { is_logged: false, serving_sites: Vec::new(), ..other.clone() };
             events.push(record.build_event("end", end));
         }
         record.evacuation.is_logged |=

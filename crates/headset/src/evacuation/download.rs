@@ -78,7 +78,8 @@ impl Headset {
     }
 
     pub(crate) fn handle_message_chunk(&mut self, now: LocalTime, chunk: MessageChunk) {
-        let (site, is_at_site) = (SiteId(chunk.site), self.is_at_site(SiteId(chunk.site)));
+        let site = SiteId(chunk.site);
+        let is_at_site = site == self.connections.get_site() && self.is_at_site(site);
         let download = &mut self.evacuations.download;
         let is_held = download.message.site == site.0 && download.message.version >= chunk.version;
         if is_held

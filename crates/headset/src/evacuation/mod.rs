@@ -12,7 +12,8 @@ use quayvox_protocol::access::HeadsetMessage;
 use quayvox_protocol::evacuation::{Evacuation, EvacuationId, Evacuations};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::SiteId;
+
+use quayvox_routing::{ChannelId, SiteId};
 use serde::Serialize;
 
 pub use self::commands::EvacuationError;
@@ -20,7 +21,7 @@ use self::commands::PendingCommand;
 use self::download::MessageDownload;
 use self::reports::Reporter;
 use crate::connection::send_message;
-use crate::{Event, Headset};
+use crate::{Event, Headset, TalkMode};
 
 /// A stored evacuation may have ended while the device was off, so it waits this long for a relay.
 const RESTORE_DELAY: Duration = Duration::from_millis(2500);
@@ -301,6 +302,17 @@ impl Headset {
             self.outputs.emit_event(Event::EvacuationEnded { status, ended_by });
             self.listener.evacuation_player =
                 has_all_clear.then(|| EvacuationPlayer::new_all_clear().into());
+        }
+    }
+
+    /// A loudspeaker's sound would enter the microphone, and mask the wearer's words for all listeners.
+    pub(crate) fn yield_evacuation_to_wearer(&mut self, now: LocalTime) {
+        if self.listener.evacuation_player.is_some()
+            && self.is_talking()
+            && (self.get_talk_mode() != TalkMode::OpenMicrophone
+                || self.get_talk_channel().is_some_and(ChannelId::is_alert))
+        {
+            self.listener.evacuation_levels.record_own_speech(now, &self.listener.volume);
         }
     }
 

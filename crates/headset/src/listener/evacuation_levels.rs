@@ -41,13 +41,20 @@ impl GainLimit {
 }
 
 #[derive(Default)]
-pub(super) struct EvacuationLevels {
+pub(crate) struct EvacuationLevels {
     player: GainLimit,
     live_voice: GainLimit,
 }
 
 impl EvacuationLevels {
-    pub fn record_talkers(&mut self, now: LocalTime, talkers: &[Talker], volume: &Volume) {
+    pub fn record_own_speech(&mut self, now: LocalTime, volume: &Volume) {
+        self.player.record_limit(
+            now,
+            volume.compute_gain(None, Bus::Protected) * DUCKED_PLAYER_GAIN_RATIO,
+        );
+    }
+
+    pub(super) fn record_talkers(&mut self, now: LocalTime, talkers: &[Talker], volume: &Volume) {
         for Talker { playout, gate, .. } in talkers {
             let stamp =
                 playout.get_playing_tag().filter(|stamp| stamp.level != SpeechLevel::SILENT);

@@ -61,7 +61,7 @@ pub(crate) struct Listener {
     mixer: Mixer,
     pub phrase_player: quayvox_audio::PhrasePlayer,
     pub evacuation_player: Option<Box<quayvox_audio::EvacuationPlayer>>,
-    evacuation_levels: evacuation_levels::EvacuationLevels,
+    pub evacuation_levels: evacuation_levels::EvacuationLevels,
     pub volume: Volume,
     is_decoding: bool,
     reports_frames: bool,

@@ -355,6 +355,19 @@ fn each_holder_of_a_pooled_device_confirms_in_person() {
 }
 
 #[test]
+fn declining_a_call_keeps_the_dispatchers_button_on_the_evacuation() {
+    let mut testbed = start_testbed();
+    start_evacuation(&mut testbed, NORTH);
+    testbed.clients[DISPATCHER].engine.address_evacuation(testbed.now, NORTH).unwrap();
+    testbed.clients[OUTSIDER].engine.call_user(testbed.now, "user-2").unwrap();
+    testbed.advance_millis(1000);
+    testbed.clients[DISPATCHER].engine.hang_up(testbed.now);
+    assert_eq!(testbed.find_listeners(DISPATCHER), WORKERS);
+    testbed.clients[DISPATCHER].engine.leave_emergency();
+    assert!(testbed.find_listeners(DISPATCHER).is_empty());
+}
+
+#[test]
 fn a_muted_dispatcher_is_not_heard() {
     let mut testbed = start_testbed();
     start_evacuation(&mut testbed, NORTH);
@@ -399,6 +412,17 @@ fn a_lifts_speech_stays_above_the_tone_and_the_dispatchers_voice() {
         );
         testbed.finish_burst(0);
     }
+}
+
+#[test]
+fn the_tone_is_lowered_while_the_wearer_holds_the_button_but_not_for_an_open_microphone() {
+    let mut testbed = start_testbed();
+    start_evacuation(&mut testbed, NORTH);
+    testbed.press_talk(TALKER);
+    testbed.advance_millis(100);
+    assert!((0.02..0.05).contains(&measure_peak(&mut testbed, TALKER, 3000)));
+    testbed.set_talk_mode(TALKER, quayvox_headset::TalkMode::OpenMicrophone);
+    assert!(measure_peak(&mut testbed, TALKER, 3000) > 0.3);
 }
 
 /// Returns 2 s of a tone of 2 kHz, which is above each sweep.
@@ -453,4 +477,34 @@ fn the_stored_message_is_fetched_beforehand_and_repeats_with_no_link() {
     testbed.advance_millis(6000);
     assert_eq!(count_repetitions(&mut testbed, 1, 10_000), 0);
     assert!(measure_peak(&mut testbed, 1, 3000) > 0.2);
+}
+
+#[test]
+fn a_device_that_moves_takes_the_evacuation_and_the_message_of_each_site() {
+    let mut testbed = start_testbed();
+    for index in 0..4 {
+        let message = EvacuationMessage { site: index as u32 / 2, ..encode_message(5) };
+        testbed.inject_control_message(index, ControlToRelay::EvacuationMessage(message));
+    }
+    start_evacuation(&mut testbed, SOUTH);
+    for site in [SOUTH, NORTH, SOUTH] {
+        testbed.clients[0].site = site;
+        let is_located =
+            |testbed: &Testbed| testbed.clients[0].engine.get_status(testbed.now).site == site;
+        let duration_s = (1..=120).find(|_| {
+            testbed.advance_millis(1000);
+            is_located(&testbed)
+        });
+        assert!(duration_s.is_some());
+        testbed.advance_millis(5000);
+        let engine = &testbed.clients[0].engine;
+        assert_eq!(engine.get_evacuation_message_version(), Some((site, 5)));
+        assert_eq!(engine.is_evacuating(), site == SOUTH);
+    }
+    // It was enrolled at `NORTH`, and now restarts with no relay in reach.
+    testbed.clients[0].site = NORTH;
+    testbed.restart_client(0);
+    testbed.set_link_state(0, LinkState::Down);
+    testbed.advance_millis(3000);
+    assert!(testbed.clients[0].engine.is_evacuating());
 }

@@ -53,18 +53,19 @@ impl EvacuationOrder {
     }
 }
 
-/// What a signature covers.
+/// What a signature covers. That of an end covers the start too, so it outlasts the start's certificate authority.
 #[derive(Message)]
 struct Statement {
     #[prost(message, required, tag = "1")]
     id: EvacuationId,
-    /// `Evacuation::serial` and `is_drill` for a start; absent for an end.
-    #[prost(uint64, optional, tag = "2")]
-    serial: Option<u64>,
+    #[prost(uint64, tag = "2")]
+    serial: u64,
     #[prost(bool, tag = "3")]
     is_drill: bool,
     #[prost(message, required, tag = "4")]
-    order: EvacuationOrder,
+    start: EvacuationOrder,
+    #[prost(message, optional, tag = "5")]
+    end: Option<EvacuationOrder>,
 }
 
 /// It goes from absent to active to ended. Its absence ends nothing.
@@ -100,13 +101,13 @@ impl Evacuation {
         keyring: &dyn Keyring,
     ) -> Self {
         let mut evacuation = Self { id, is_drill, serial, start, ..Self::default() };
-        evacuation.start.signature = Some(keyring.sign_message(&evacuation.encode_start()));
+        evacuation.start.signature = Some(keyring.sign_message(&evacuation.encode_statement(None)));
         evacuation
     }
 
     /// Returns this evacuation with its all-clear.
     pub fn sign_end(&self, mut end: EvacuationOrder, keyring: &dyn Keyring) -> Self {
-        end.signature = Some(keyring.sign_message(&self.encode_end(&end)));
+        end.signature = Some(keyring.sign_message(&self.encode_statement(Some(&end))));
         Self { end: Some(end), is_logged: false, ..self.clone() }
     }
 
@@ -118,21 +119,17 @@ impl Evacuation {
         SiteId(self.id.site)
     }
 
-    /// Returns whether a control node or a relay that satisfies `is_trusted` has signed each order.
+    /// Returns whether a control node or a relay that satisfies `is_trusted` has signed it as it stands.
     pub fn verify_orders(
         &self,
         keyring: &dyn Keyring,
         is_trusted: impl Fn(Signer) -> bool,
     ) -> bool {
-        let verify_order = |order: &EvacuationOrder, message: Vec<u8>| {
-            let signer =
-                order.signature.as_ref().and_then(|own| keyring.find_signer(&message, own));
-            signer.is_some_and(|signer| {
-                matches!(signer, Signer::Authority | Signer::Relay(_)) && is_trusted(signer)
-            })
-        };
-        verify_order(&self.start, self.encode_start())
-            && self.end.as_ref().is_none_or(|end| verify_order(end, self.encode_end(end)))
+        let message = self.encode_statement(self.end.as_ref());
+        let signature = self.end.as_ref().unwrap_or(&self.start).signature.as_ref();
+        signature.and_then(|signature| keyring.find_signer(&message, signature)).is_some_and(
+            |signer| matches!(signer, Signer::Authority | Signer::Relay(_)) && is_trusted(signer),
+        )
     }
 
     /// Returns a value that merging never lowers.
@@ -140,23 +137,13 @@ impl Evacuation {
         (!self.is_active(), self.is_logged)
     }
 
-    fn encode_start(&self) -> Vec<u8> {
-        encode_statement(self.id, Some(self.serial), self.is_drill, &self.start)
+    fn encode_statement(&self, end: Option<&EvacuationOrder>) -> Vec<u8> {
+        let strip_signature =
+            |order: &EvacuationOrder| EvacuationOrder { signature: None, ..order.clone() };
+        let Self { id, serial, is_drill, .. } = *self;
+        let (start, end) = (strip_signature(&self.start), end.map(strip_signature));
+        [DOMAIN, &Statement { id, serial, is_drill, start, end }.encode_to_vec()].concat()
     }
-
-    fn encode_end(&self, end: &EvacuationOrder) -> Vec<u8> {
-        encode_statement(self.id, None, false, end)
-    }
-}
-
-fn encode_statement(
-    id: EvacuationId,
-    serial: Option<u64>,
-    is_drill: bool,
-    order: &EvacuationOrder,
-) -> Vec<u8> {
-    let order = EvacuationOrder { signature: None, ..order.clone() };
-    [DOMAIN, &Statement { id, serial, is_drill, order }.encode_to_vec()].concat()
 }
 
 #[derive(Clone, PartialEq, Eq, Message)]
@@ -222,13 +209,17 @@ mod tests {
             |evacuation| evacuation.is_drill = false,
             |evacuation| evacuation.start.name.push('n'),
             |evacuation| evacuation.start.time_ms += 1,
-            |evacuation| evacuation.start.signature = None,
+            |evacuation| evacuation.end.as_mut().unwrap_or(&mut evacuation.start).signature = None,
             |evacuation| evacuation.end = Some(evacuation.start.clone()),
         ];
         for (index, edit) in edits.into_iter().enumerate() {
-            let mut edited = active.clone();
-            edit(&mut edited);
-            assert!(!edited.verify_orders(&*keyring, |_| true), "edit {index}");
+            for mut edited in [active.clone(), ended.clone()] {
+                edit(&mut edited);
+                assert!(!edited.verify_orders(&*keyring, |_| true), "edit {index}");
+            }
         }
+        // As after a rotation of the certificate authority.
+        let rotated = active.sign_end(active.start.clone(), &*other_cluster);
+        assert!(rotated.verify_orders(&*other_cluster, |_| true));
     }
 }

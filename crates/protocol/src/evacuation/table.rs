@@ -91,8 +91,8 @@ impl EvacuationTable {
             (false, true) => MergeOutcome::Ended,
             (true, false) if !verify(&other) => MergeOutcome::Unverified,
             (true, false) => {
-                (held.end, held.is_logged) = (other.end, other.is_logged);
-                held.serving_sites.clear();
+                // Two relays may have signed the same start, and the end covers one of those.
+                *held = Evacuation { serving_sites: Vec::new(), ..other };
                 self.remove_oldest(site);
                 MergeOutcome::Advanced
             }

@@ -91,6 +91,7 @@ impl AttachedSession {
         self.views.accepts_records = std::mem::take(&mut self.views).accepts_records;
         (self.final_reports, self.sent_alert_channels) = Default::default();
         (self.duty, self.requested_rights, self.statistics) = Default::default();
+        self.evacuations.announced_version = 0;
     }
 }
 
@@ -388,6 +389,7 @@ impl Coordinator {
         let session = self.sessions.by_connection.get_mut(&connection);
         let Some(session) = session.filter(|session| session.site != site) else { return };
         (session.site, session.sent_topology) = (site, Revision::default());
+        session.evacuations.announced_version = 0;
         let SessionAddress { worker, index } = session.address;
         self.outbox
             .instruct_worker(worker.into(), Instruction::SetSessionSite { index, remote_site });

@@ -54,7 +54,7 @@ impl MessageStore {
 
     /// Returns the announcement that `session` lacks.
     pub(super) fn find_announcement(&self, session: &AttachedSession) -> Option<MessageChunk> {
-        (session.evacuations.announced_version < self.version && session.is_at_site(self.site))
+        (session.evacuations.announced_version < self.version && session.site == self.site)
             .then(|| self.build_chunk(0, Bytes::new()))
     }
 

@@ -19,6 +19,7 @@ use super::decode_entry;
 use crate::coordinator::Coordinator;
 use crate::coordinator::duty_table::get_record_key;
 use crate::coordinator::sessions::AttachedSession;
+use crate::coordinator::store::Store;
 
 /// Followed by the evacuation's id and the entry's key.
 const KEY_PREFIX: &[u8] = b"roll/";
@@ -46,6 +47,17 @@ pub(super) struct RollCalls {
 fn build_key(id: EvacuationId, (user, subject, headset): RollCallKey) -> Vec<u8> {
     let words = [id.site, user, subject, headset].map(u32::to_be_bytes);
     [KEY_PREFIX, &id.nonce.to_be_bytes(), words.as_flattened()].concat()
+}
+
+fn write_entry(store: &mut Store, id: EvacuationId, entry: &RollCallEntry) {
+    let value = RollCall { id, entries: vec![entry.clone()] }.encode_to_vec();
+    store.set_entry(build_key(id, entry.get_key()), value);
+}
+
+/// Its close may not have arrived. A pooled device with no holder states the same duty while it runs.
+fn has_powered_off(session: &AttachedSession) -> bool {
+    let duty = session.device_details.and_then(|details| details.duty);
+    duty.is_some_and(|duty| duty.is_off) && !session.state.is_reachable
 }
 
 impl RollCalls {
@@ -110,7 +122,10 @@ impl Coordinator {
             active.filter(|active| session.is_at_site(active.get_site())).map(|active| active.id);
         for id in Vec::from_iter(ids) {
             let Some(entry) = self.build_sighting(now, session) else { return };
-            self.evacuations.roll_calls.merge_entry(id, entry);
+            let roll_calls = &mut self.evacuations.roll_calls;
+            if !has_powered_off(session) || roll_calls.has_entry(id, entry.get_key()) {
+                roll_calls.merge_entry(id, entry);
+            }
         }
     }
 
@@ -177,12 +192,14 @@ impl Coordinator {
         }
     }
 
-    /// Takes entries from a control node.
-    pub(in crate::coordinator) fn merge_roll_call(&mut self, RollCall { id, entries }: RollCall) {
-        if self.evacuations.table.get_evacuation(id).is_some() {
-            entries
-                .into_iter()
-                .for_each(|entry| self.evacuations.roll_calls.merge_entry(id, entry));
+    /// Takes entries from a control node, whose caller waits for their echo if there is no majority.
+    pub(in crate::coordinator) fn merge_roll_call(&mut self, roll_call: RollCall) {
+        if self.evacuations.table.get_evacuation(roll_call.id).is_some() {
+            for entry in &roll_call.entries {
+                self.evacuations.roll_calls.merge_entry(roll_call.id, entry.clone());
+                write_entry(&mut self.replica.store, roll_call.id, entry);
+            }
+            self.send_to_controls(RelayToControl::RollCall(roll_call));
         }
     }
 
@@ -250,10 +267,7 @@ impl Coordinator {
             }
             let keys = std::mem::take(&mut held.changed_keys);
             let entries = Vec::from_iter(keys.iter().map(|key| held.entries[key].clone()));
-            for entry in &entries {
-                let value = RollCall { id: *id, entries: vec![entry.clone()] }.encode_to_vec();
-                store.set_entry(build_key(*id, entry.get_key()), value);
-            }
+            entries.iter().for_each(|entry| write_entry(store, *id, entry));
             let message = RelayToControl::RollCall(RollCall { id: *id, entries }).into_bytes();
             for connection in self.controls.iter_connections() {
                 self.outbox.send_bulk_message(connection, message.clone());

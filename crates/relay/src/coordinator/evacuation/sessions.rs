@@ -31,7 +31,7 @@ pub(in crate::coordinator) struct SessionEvacuations {
     /// The sites whose evacuation channel the session hears.
     pub(super) voice_sites: BTreeSet<SiteId>,
     /// The `EvacuationMessage::version` that the headset has been told of.
-    pub(super) announced_version: u64,
+    pub announced_version: u64,
     /// When the headset was last heard, while it is unreachable.
     pub(super) silent_since: Option<LocalTime>,
 }

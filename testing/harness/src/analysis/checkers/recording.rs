@@ -18,6 +18,7 @@ const MAX_DETECTION_US: u64 = 1_200_000;
 pub fn check_recording(history: &History, violations: &mut Violations) {
     let Some(recording) = &history.recording else { return };
     let channels = &history.population.channels;
+    // Each emergency and evacuation is recorded.
     let is_recorded = |id: ChannelId| {
         id.is_alert() || channels.iter().any(|channel| channel.id == id && channel.recorded)
     };

@@ -89,6 +89,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Supervision of safety-critical channels](supervision.md)
 - [A lost microphone or earpiece is a drop-out](device-faults.md)
 - [Emergency voice](emergency-voice.md)
+- [Evacuation](evacuation.md)
 - [Mass emergencies](mass-emergencies.md)
 - [An alert's location, and its escalation](alert-location-and-escalation.md)
 - [Webhooks without a majority](webhooks.md)

@@ -1,0 +1,56 @@
+# Evacuation
+
+## Problem
+
+An evacuation was only a channel, so it reached that channel's members. In a trial, a visiting worker, a signed-out device and a worker whose sign-in was refused
+at a cut-off site heard nothing. A fix by routing would need a control majority, and the fire that calls for an evacuation may have cut the site's line.
+[Roll call](roll-call.md) has the control node's side.
+
+## The state
+
+| Option | Result |
+| --- | --- |
+| A routing change that adds every device to a channel | Needs a majority, and sends 2,500 views at once. Not built |
+| One register for each site, where the greatest serial wins | No ended ones to keep. But a site that is cut off starts number 5, the other side starts and ends a drill with number 6, and the line's return silently ends the real one. Not built |
+| **A set of ids, each absent, active or ended** | Kept. An all-clear ends only what its giver knows, so each error is on the side of sounding |
+
+The set needs ended ones to refuse a replay. Each site keeps 16, and a start that precedes all of those is refused, so no horizon is stored. The order is the greater of the
+signer's time and the last serial plus one, so neither a wrong clock nor an empty disk alone makes a new start look old.
+
+**Proof.** The first plan had each relay check the dispatcher against its own routes. Then a dispatcher's removal would make a later relay refuse the start or, worse, the all-clear. And it stops no
+faulty relay, which can name any dispatcher. So the signer checks the right once, and the others check the signer. A headset can restore an evacuation to empty relays, but cannot make one.
+The end's signature covers the start, and is the only one that is checked afterwards. With two separate signatures, a rotation of the CA during an evacuation would have made its all-clear unverifiable.
+
+**Flooding.** Alerts flood only from distributors, because thousands can be open. Here every relay sends each change to every peer: evacuations are rare, and any path then suffices.
+
+## Where a device is
+
+The headset's site is its enrolment's until it finds nearer relays, and that knowledge ended with each restart. It now stores the last site whose relay was near, and sounds the evacuations of both.
+The union errs towards sounding: a visitor whose home site is cut off cannot tell that from a fallback to a near site. Making the sound stick until the all-clear was rejected, because a device
+that starts away from home first reaches its home relays, and would then sound that site's evacuation for good.
+
+A stored evacuation waits 2.5 s for a relay after a start. Otherwise each device that was switched off during a drill would sound it the next morning.
+
+## Airtime
+
+RESULTS
+
+The stored message is pulled in chunks of one packet. The background transfers of the transport were not used: each connection keeps at least 48 kbit/s and grows until it sees 14 ms of queue, which
+thirty of them on one access point would spend of the speech's slack. The relay states the interval from its number of readers, so one device has a 20 kB message in under 2 s, and a full cell gets about 60 chunks a second.
+The message has its own file, because the state is rewritten at each selection and each change of rights.
+
+## Voice
+
+The dispatchers' channel travels as an alert channel does, so the forwarder, the gate and repair needed no change. Two things differ. Its members are not users, because presence does not say where
+a device is; so each relay subscribes its own sessions, and adds its site to the evacuation's `serving_sites`. Sending to every site would cost a line 80 streams at 40 sites.
+And it bypasses the floor of the emergencies, so that neither excludes the other.
+
+The first mix lowered the tone only for frames that the voice detector took for speech. A test with a steady tone on the lift had 40% of the power, and a whistle would have fared the same.
+Lowering it for every frame would hide the evacuation behind an open microphone in noise. So speech lowers it to 15 dB below, and other sound to 8 dB below.
+
+## What failed
+
+- The message's tag, 200, was the envelope of staged changes on connections between nodes. Every test with one site passed, because a dispatcher sends its command to both relays.
+- The checker found the seeded bugs in 12 to 34 of 300 random seeds. It did not find a fourth, a headset that stores nothing, because a relay is nearly always back within the 3 s that it allows.
+  The engine's tests and a case on real processes cover that.
+- A device that moves between sites with its sessions intact took 29 and 35 s to notice, because its best round trip covers up to 64 pings. That is unchanged.

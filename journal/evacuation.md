@@ -33,7 +33,8 @@ A stored evacuation waits 2.5 s for a relay after a start. Otherwise each device
 
 ## Airtime
 
-RESULTS
+The primary sends a start in the headset's slot within 300 ms, and the standby within 700 ms, whatever it knows of the primary. A crash therefore needs no detection, and sets the
+slowest device's time. Reports wait until both copies have passed, and go to the primary alone.
 
 The stored message is pulled in chunks of one packet. The background transfers of the transport were not used: each connection keeps at least 48 kbit/s and grows until it sees 14 ms of queue, which
 thirty of them on one access point would spend of the speech's slack. The relay states the interval from its number of readers, so one device has a 20 kB message in under 2 s, and a full cell gets about 60 chunks a second.

@@ -61,25 +61,26 @@ pub fn run_scheduler(
 /// Returns the bursts of each channel, and asserts that a user has one at a time.
 fn collect_bursts(scenario: &Scenario) -> (History, Vec<Vec<Interval>>) {
     let (history, actions) = run_scheduler(scenario, &[]);
-    let mut by_user = vec![Vec::<(usize, Interval)>::new(); history.population.count_headsets()];
+    let mut by_user = vec![
+        Vec::<(quayvox_routing::ChannelId, Interval)>::new();
+        history.population.count_headsets()
+    ];
     for (now, action) in actions {
         let Action::Headset { headset_index: user_index, command } = action else { continue };
         let bursts = &mut by_user[user_index];
         match command {
             HeadsetCommand::StartBurst { channel, start, frame_count } => {
                 assert!(bursts.last().is_none_or(|(_, previous)| previous.end <= start));
-                bursts.push((
-                    channel.0 as usize - 1,
-                    Interval::new(start, start + FRAME * frame_count),
-                ));
+                bursts.push((channel, Interval::new(start, start + FRAME * frame_count)));
             }
             HeadsetCommand::CancelBurst => bursts.last_mut().unwrap().1.end = now,
             _ => {}
         }
     }
     let mut by_channel = vec![Vec::new(); history.population.channels.len()];
-    for (channel_index, interval) in by_user.concat() {
-        by_channel[channel_index].extend(interval.intersect(history.measured));
+    // An evacuation's speech is of no channel group.
+    for (channel, interval) in by_user.concat().into_iter().filter(|(id, _)| !id.is_alert()) {
+        by_channel[channel.0 as usize - 1].extend(interval.intersect(history.measured));
     }
     (history, by_channel)
 }

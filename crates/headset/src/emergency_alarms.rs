@@ -21,12 +21,19 @@ impl Headset {
         self.alarms.set_active(now, Cue::NoListeners, is_unheard, &mut self.outputs);
     }
 
+    /// A sender who still waits would take the cue of another's acknowledgement for an answer.
+    pub(crate) fn report_acknowledgement(&mut self, sender: UserId) {
+        if self.emergencies.is_own_sender(sender) || !self.emergencies.has_own_open_alert() {
+            self.outputs.play_cue(Cue::EmergencyAcknowledged);
+        }
+    }
+
     /// Call it with each merged `alert` whose sender had no escalated one before.
     pub(crate) fn report_escalation(&mut self, alert: Alert) {
         let sender = UserId(alert.id.user);
         if self.emergencies.has_escalated_alert(sender) {
             self.outputs.emit_event(Event::AlertEscalated(alert));
-            if sender == self.emergencies.get_user() {
+            if self.emergencies.is_own_sender(sender) {
                 self.outputs.play_cue(Cue::EmergencyEscalated);
             }
         }

@@ -455,7 +455,7 @@ impl Headset {
                 self.alarms.raise_alarm(now, Cue::Emergency, &mut self.outputs);
             } else {
                 self.update_siren(now);
-                self.outputs.play_cue(Cue::EmergencyAcknowledged);
+                self.report_acknowledgement(UserId(alert.id.user));
             }
             self.update_routes(now);
         }

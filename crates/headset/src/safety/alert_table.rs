@@ -76,6 +76,8 @@ impl Entry {
 }
 
 pub(crate) struct Emergencies {
+    /// The user of the certificate: for a pooled device, the device.
+    subject: UserId,
     user: UserId,
     entries: BTreeMap<AlertId, Entry>,
     /// The `offer_at` of each entry.
@@ -112,6 +114,7 @@ impl Emergencies {
             (id, Entry { is_acknowledging, is_own: true, has_local_press: !is_received, ..entry })
         });
         Self {
+            subject: user,
             user,
             entries: entries.collect(),
             offer_queue: stored.iter().map(|stored| (now, stored.alert.id)).collect(),
@@ -239,6 +242,16 @@ impl Emergencies {
     pub fn has_unanswered_command(&self) -> bool {
         let mut open = self.entries.values().filter(|entry| entry.alert.is_open());
         open.any(|entry| entry.is_acknowledging || !entry.is_confirmed)
+    }
+
+    /// Returns whether `sender` is the wearer: the user, or a pooled device before its sign-in. A
+    /// previous holder may be elsewhere.
+    pub fn is_own_sender(&self, sender: UserId) -> bool {
+        [self.user, self.subject].contains(&sender)
+    }
+
+    pub fn has_own_open_alert(&self) -> bool {
+        self.has_open_alert(self.user) || self.has_open_alert(self.subject)
     }
 
     pub fn get_user(&self) -> UserId {
@@ -391,8 +404,8 @@ impl Emergencies {
         self.next_offer_at
     }
 
-    /// Passes each due offer to `broadcast_message`. Only that of an open alert which the user raised on
-    /// this headset gets `location`.
+    /// Passes each due offer to `broadcast_message`. Only that of an open alert which an own sender raised
+    /// on this headset gets `location`.
     pub fn handle_timeout(
         &mut self,
         now: LocalTime,
@@ -406,6 +419,7 @@ impl Emergencies {
         let is_at_limit = self.count_own_open() > compute_open_alert_limit(ages_ms);
         let due = self.offer_queue.iter().take_while(|(time, _)| *time <= now);
         for id in BTreeSet::from_iter(due.map(|(_, id)| *id)) {
+            let is_own_sender = self.is_own_sender(UserId(id.user));
             let entry = self.entries.get_mut(&id).expect("each queued offer has an entry");
             // No relay has the alert, so a restart must keep its age.
             self.has_unstored_change |=
@@ -421,7 +435,7 @@ impl Emergencies {
                 (self.deferred_id, self.next_press_at) = (None, now + MIN_PRESS_INTERVAL);
             }
             let mut offer = entry.alert.build_message(now);
-            let is_located = entry.has_local_press && id.user == self.user.0 && offer.is_open();
+            let is_located = is_own_sender && entry.has_local_press && offer.is_open();
             offer.location = (location.filter(|_| is_located))
                 .map(|location| Location { alert_age_ms: offer.age_ms, ..location });
             broadcast_message(HeadsetMessage::OfferAlert(offer));

@@ -74,3 +74,42 @@ fn the_sender_hears_once_that_its_emergency_has_escalated() {
         assert_eq!(testbed.clients[DISPATCHER].count_events(is_escalation), times.len());
     }
 }
+
+#[test]
+fn a_pooled_devices_emergency_follows_it_through_a_sign_in_but_not_through_a_sign_out() {
+    for (is_raised_by_holder, expected_count) in [(false, 1), (true, 0)] {
+        let mut testbed = start_testbed();
+        testbed.add_badge_user("anna", "crew");
+        let unit = testbed.add_pooled_device("unit");
+        if is_raised_by_holder {
+            testbed.clients[unit].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
+            testbed.advance_millis(1000);
+        }
+        testbed.clients[unit].engine.raise_emergency(testbed.now);
+        testbed.advance_millis(7000);
+        let engine = &mut testbed.clients[unit].engine;
+        match is_raised_by_holder {
+            true => engine.sign_out(testbed.now).unwrap(),
+            false => engine.sign_in(testbed.now, "badge-of-anna").unwrap(),
+        }
+        testbed.advance_millis(1000);
+        assert_eq!(list_position_senders(&mut testbed), vec![unit; expected_count]);
+        let cue_count = testbed.clients[unit].find_cue_times(Cue::EmergencyEscalated).len();
+        assert_eq!(cue_count, expected_count);
+    }
+}
+
+#[test]
+fn a_waiting_sender_gets_no_cue_for_the_acknowledgement_of_another() {
+    let mut testbed = start_testbed();
+    for index in [TALKER, LISTENER] {
+        testbed.clients[index].engine.raise_emergency(testbed.now);
+    }
+    testbed.advance_millis(500);
+    for expected in [[1, 0, 1], [2, 1, 2]] {
+        acknowledge_alert(&mut testbed, DISPATCHER);
+        let count_cues =
+            |index: usize| testbed.clients[index].find_cue_times(Cue::EmergencyAcknowledged).len();
+        assert_eq!([TALKER, LISTENER, DISPATCHER].map(count_cues), expected);
+    }
+}

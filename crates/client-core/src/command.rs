@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 use std::str::FromStr;
 
 use quayvox_headset::{Headset, Position, TalkMode, Volume};
+use quayvox_protocol::access::InvalidPositionError;
 use serde::Deserialize;
 use serde::de::value::{Error as ValueError, StringDeserializer};
 
@@ -158,28 +159,40 @@ impl Command {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "unknown command {0:?}; use press, release, channel NAME, next-channel, mode ptt|vox|open|off, \
-     volume up|down, volume 0-200 [CHANNEL], \
-     emergency, acknowledge, acknowledge-emergency [USER], answer-emergency [USER], \
-     confirm-evacuation, start-evacuation [SITE], start-drill [SITE], address-evacuation [SITE], \
-     end-evacuation [SITE], \
-     fall, lone-worker SECONDS|off, call USER, call-dispatch, answer, hang-up, sign-in BADGE, sign-out, \
-     battery 0-100, position LATITUDE LONGITUDE [ACCURACY_M] (in decimal degrees), \
-     radio-check, say-channel, announcements en|da|off, status or quit"
-)]
-pub struct ParseCommandError(String);
+pub enum ParseCommandError {
+    #[error(
+        "unknown command {0:?}; use press, release, channel NAME, next-channel, mode ptt|vox|open|off, \
+         volume up|down, volume 0-200 [CHANNEL], \
+         emergency, acknowledge, acknowledge-emergency [USER], answer-emergency [USER], \
+         confirm-evacuation, start-evacuation [SITE], start-drill [SITE], address-evacuation [SITE], \
+         end-evacuation [SITE], \
+         fall, lone-worker SECONDS|off, call USER, call-dispatch, answer, hang-up, sign-in BADGE, sign-out, \
+         battery 0-100, position LATITUDE LONGITUDE [ACCURACY_M], \
+         radio-check, say-channel, announcements en|da|off, status or quit"
+    )]
+    Unknown(String),
+    #[error("position takes LATITUDE LONGITUDE [ACCURACY_M], as in 51.9496 4.1453, got {0:?}")]
+    PositionFormat(String),
+    #[error(transparent)]
+    PositionRange(#[from] InvalidPositionError),
+}
 
-/// Also accepts the form that maps copy: `51.9496, 4.1453`.
-fn parse_position(text: &str) -> Option<Position> {
-    let words = text.split_whitespace().map(|word| word.strip_suffix(',').unwrap_or(word));
-    let numbers: Vec<f64> = words.map(|word| word.parse().ok()).collect::<Option<_>>()?;
-    match numbers[..] {
-        [latitude, longitude] => Position::from_degrees(latitude, longitude, None).ok(),
-        [latitude, longitude, metres] => {
-            Position::from_degrees(latitude, longitude, Some(metres)).ok()
+/// Also accepts the forms that maps copy: `51.9496, 4.1453`, with or without the space. A decimal
+/// comma would be ambiguous.
+fn parse_position(text: &str) -> Result<Position, ParseCommandError> {
+    let is_comma_separated = text.split(',').take(2).all(|word| word.contains('.'));
+    let words = text.split(|character: char| {
+        character.is_whitespace() || character == ',' && is_comma_separated
+    });
+    let words =
+        words.map(|word| word.strip_suffix(',').unwrap_or(word)).filter(|word| !word.is_empty());
+    let numbers: Option<Vec<f64>> = words.map(|word| word.parse().ok()).collect();
+    match numbers.as_deref() {
+        Some(&[latitude, longitude]) => Ok(Position::from_degrees(latitude, longitude, None)?),
+        Some(&[latitude, longitude, metres]) => {
+            Ok(Position::from_degrees(latitude, longitude, Some(metres))?)
         }
-        _ => None,
+        _ => Err(ParseCommandError::PositionFormat(text.into())),
     }
 }
 
@@ -190,7 +203,7 @@ impl FromStr for Command {
     fn from_str(line: &str) -> Result<Self, Self::Err> {
         let line = line.trim();
         let (verb, argument) = line.split_once(char::is_whitespace).unwrap_or((line, ""));
-        let create_error = || ParseCommandError(line.into());
+        let create_error = || ParseCommandError::Unknown(line.into());
         Ok(match (verb.to_lowercase().replace('_', "-").as_str(), argument.trim()) {
             ("press", "") => Self::PressTalk,
             ("release", "") => Self::ReleaseTalk,
@@ -226,7 +239,7 @@ impl FromStr for Command {
                     text.trim_end_matches('%').parse().ok().filter(|percent| *percent <= 100);
                 Self::SetBatteryLevel(percent.ok_or_else(create_error)?)
             }
-            ("position", text) => Self::SetPosition(parse_position(text).ok_or_else(create_error)?),
+            ("position", text) => Self::SetPosition(parse_position(text)?),
             ("hang-up", "") => Self::HangUp,
             ("hang-up", text) if text.eq_ignore_ascii_case("emergency") => Self::LeaveEmergency,
             ("fall", "") => Self::ReportFall,
@@ -248,5 +261,17 @@ impl FromStr for Command {
                 Self::Evacuation(EvacuationCommand::parse(verb, site).ok_or_else(create_error)?)
             }
         })
+    }
+}
+
+#[test]
+fn a_position_is_parsed_as_maps_copy_it_or_its_error_has_the_cause() {
+    for text in ["51.9 -4.1", "51.9, -4.1", "51.9,-4.1"] {
+        assert_eq!(parse_position(text).ok(), Position::from_degrees(51.9, -4.1, None).ok());
+    }
+    for (text, expected) in
+        [("51,9", "takes"), ("51,9 4,1", "takes"), ("", "takes"), ("91 4", "latitude must")]
+    {
+        assert!(parse_position(text).unwrap_err().to_string().contains(expected), "{text}");
     }
 }

@@ -17,7 +17,8 @@ use quayvox_transport::HeadsetStack;
 use super::{FRAME_DURATION, Talker};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-const ATTACH_TIMEOUT: Duration = Duration::from_secs(4);
+/// Shorter than the timeout of the API's clients.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this, one relay suffices.
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Listeners drop the frames of a talker who is not yet in their views.

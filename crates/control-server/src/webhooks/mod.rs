@@ -36,7 +36,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_STATUS: u64 = 10;
 const POST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the timeout of the API's clients.
-const TEST_TIMEOUT: Duration = Duration::from_secs(4);
+const TEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// Between the times at which successive nodes take over a stalled delivery.
 const TAKEOVER_STEP: Duration = Duration::from_secs(3);
 /// After this wait, an event is a problem if attempts fail, and after `MAX_WAIT` in any case.

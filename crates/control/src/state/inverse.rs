@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use quayvox_routing::operation::*;
 use quayvox_routing::{
-    Applied, Channel, ChannelId, Remainder, SiteId, Snapshot, User, UserId, UserKind, map_chunks,
+    Applied, Channel, ChannelId, Profile, Remainder, SiteId, Snapshot, User, UserId, UserKind,
+    map_chunks,
 };
 
 use super::changes::has_topology_edit;
@@ -230,6 +231,10 @@ impl InverseBuilder<'_> {
             || old.unwrap_or(&absent).line != new.unwrap_or(&absent).line
         {
             return None;
+        }
+        // It is gone within a minute, which would make the whole change impossible to undo.
+        if new.is_some_and(|user| user.profile == Profile::Announcement) {
+            return Some(());
         }
         let Some(old) = old else {
             self.push(Phase::Remove, RemoveUser { user: new?.build_reference() });

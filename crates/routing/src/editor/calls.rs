@@ -16,6 +16,12 @@ impl Snapshot {
         if caller == callee {
             return Err(OperationError::SameUser(operation.callee.clone()));
         }
+        if let User { name, profile: profile @ Profile::Announcement, .. } = &*self.users[&callee] {
+            return Err(OperationError::UnexpectedProfile {
+                name: name.to_string(),
+                profile: *profile,
+            });
+        }
         self.end_call(caller);
         if self.users[&callee].call.is_some() {
             return Err(OperationError::Busy(self.users[&callee].name.to_string()));

@@ -74,7 +74,17 @@ def run_test(cluster, _is_control):
     if not wait_until(is_audited, 15):
         return "the audit log lacks an announcement, or its interruption"
     cues = [cue for headset in (anna, bo, carl) for cue in headset.list_cues(start)]
-    return f"the headsets played the cues {cues}" if cues else None
+    if cues:
+        return f"the headsets played the cues {cues}"
+
+    cluster.run_ctl("announce", "Yard", "long.wav")
+    carl.run_command(f"call {talker}")
+    if not carl.wait_for_event("request_refused"):
+        return "a call to the talker was not refused"
+    version = cluster.get_json("channel", "remove", "Yard")["version"]
+    assert wait_until(lambda: not has_talker(talker), 15)
+    result = cluster.try_ctl("undo", str(version))
+    return f"the channel's removal cannot be undone: {result.stderr}" if result.returncode else None
 
 
 run_scenario(run_test)

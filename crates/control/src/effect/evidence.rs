@@ -95,6 +95,8 @@ pub(super) struct HeadsetEvidence {
     pub may_be_running: bool,
     /// It is unlocked, and its microphone and earpiece work.
     can_converse: bool,
+    /// A pooled device that no longer acts as its holder.
+    is_locked: bool,
 }
 
 /// What is known of a headset's sessions, from the least to the most certain sign of one.
@@ -189,9 +191,9 @@ impl Evidence {
             headset.relays.push(relay);
             (headset.is_absent, headset.may_be_running) = (false, true);
             let faults = report.device_faults.unwrap_or_default();
-            headset.can_converse = !(faults.is_microphone_lost
-                || faults.is_earpiece_lost
-                || report.device_details.is_some_and(|details| details.is_locked));
+            headset.is_locked = report.device_details.is_some_and(|details| details.is_locked);
+            headset.can_converse =
+                !(faults.is_microphone_lost || faults.is_earpiece_lost || headset.is_locked);
             // A new session may belong to a headset that has restarted.
             headset.applied =
                 report.applied.map(Into::into).max(headset.applied.filter(|_| was_heard));
@@ -323,6 +325,10 @@ impl Evidence {
             }
         });
         contacts.max().unwrap_or(if headset.is_absent { Contact::CutOff } else { Contact::None })
+    }
+
+    pub(crate) fn is_locked(&self, key: HeadsetKey) -> bool {
+        self.get_headset(key).is_some_and(|headset| headset.is_locked)
     }
 
     /// Yields the headsets that were last heard at `site`, and have not been powered off since.

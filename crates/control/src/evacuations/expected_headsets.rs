@@ -28,7 +28,9 @@ pub(super) fn collect_unlisted(
         .filter(|(subject, headset)| !listed.contains(&(subject.0, headset.0)));
     let entries = unlisted.filter_map(|(subject, headset)| {
         let silence = evidence.find_last_contact(subject, headset)?.measure_max_silence(now);
-        let wearer = snapshot.get_acting_user(subject);
+        // Without a majority, a sign-out only locks the device.
+        let is_locked = evidence.is_locked((subject, headset));
+        let wearer = if is_locked { subject } else { snapshot.get_acting_user(subject) };
         let is_expected = snapshot.is_enrolled(subject, headset)
             && snapshot.users.get(&subject)?.is_on_roll_calls()
             && (silence <= MAX_SILENCE

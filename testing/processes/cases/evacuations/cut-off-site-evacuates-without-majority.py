@@ -1,5 +1,6 @@
 """A cut-off site's control node starts an evacuation, keeps its roll call across its own restart,
-marks a person as safe and gives the all-clear. The audit log has it all once the line returns."""
+marks a person as safe and gives the all-clear. The audit log has it all once the line returns.
+A worker who signed out during the cut is off shift."""
 
 from testbed import require, run_scenario, wait_until
 from testbed.roll_call import check_states, list_audit_verbs
@@ -9,10 +10,18 @@ def run_test(cluster, _):
     cluster.start_cluster(("north", "south", "south"), {"north": 2, "south": 2})
     cluster.add_crew("Gang", "north", "Anna", "Bo")
     anna, bo = cluster.start_recorded_headsets("north", "Anna", "Bo", talk_mode="off")
+    cluster.add_user("Leaver", options=["--site", "north", "--badge", "4711"])
+    device = cluster.create_pooled_headset("Rack 1", talk_mode="off").start_process()
+    device.sign_in("4711")
     local = {"node": "control-1"}
     north = [node for node in cluster.nodes.values() if node.site == "north"]
-    cluster.cut_network("line", [*north, anna, bo])
+    cluster.cut_network("line", [*north, anna, bo, device])
     require(lambda: not cluster.get_json("status", **local)["has_majority"], "the majority is lost")
+    device.write_command("sign-out")
+    require(
+        lambda: cluster.get_json("device", "list", "--stale", **local)[0]["locked"],
+        "the device is locked",
+    )
 
     if (result := cluster.try_ctl("evacuation", "start", "north", **local)).returncode != 0:
         return f"the start failed: {result.stderr}"
@@ -28,7 +37,9 @@ def run_test(cluster, _):
         "the majority has noticed the cut",
     )
     cluster.run_ctl("evacuation", "mark-safe", "north", "Bo")
-    expected = {"Anna": "confirmed", "Bo": "marked_safe"}
+    expected = {"Anna": "confirmed", "Bo": "marked_safe", "Rack 1": "played"}
+    if failure := check_states(cluster, "north", expected, "during the cut", **local):
+        return failure
     cluster.stop_node("control-1")
     cluster.start_node("control-1")
     if failure := check_states(cluster, "north", expected, "after a restart", **local):

@@ -45,6 +45,8 @@ The other tests concern only consoles (their sessions, sites and shared selectio
 - **Expiry is in the routes,** not in the certificate. A certificate is checked only at a handshake, so its expiry would not end an open session. Each relay compares the user's expiry with its
   wall clock once a second, and the leader removes the user by the cluster's time. A relay whose clock is behind serves a guest for that much longer only while no majority exists.
 - **A restore** gives expiry 0 to each temporary user that the running cluster lacks. Without that, `--revive-removed-users` returned an ended guest's phone.
+- **A guest's client is untrusted.** Reading each message that a headset can send showed that `OfferAlert` with another user's id raises an emergency in that name, and returns the name.
+  Staff need that to carry their crew's alerts between relays; a guest is in no crew, so relays ignore it.
 - **Redemption** needs a relay's certificate, and its token names no control node. Anyone on a guest network can cause it, so a rejection or a repetition writes nothing to the log. It is
   idempotent by public key, not by request, because a reloaded page signs a new request.
 

@@ -29,7 +29,12 @@ impl Coordinator {
         let (id, subject) = (offer.id, session.subject);
         let holder = if id.user == subject.0 { subject } else { session.user };
         let is_sender = id.user == holder.0;
-        let is_dispatcher = snapshot.users.get(&holder).is_some_and(|user| user.dispatcher);
+        let user = snapshot.users.get(&holder);
+        // A guest holds no other alert. An offer would raise one, and return its sender's name.
+        if !is_sender && user.is_some_and(|user| !user.get_capabilities().is_staff) {
+            return;
+        }
+        let is_dispatcher = user.is_some_and(|user| user.dispatcher);
         let location = offer.location.filter(|location| {
             is_sender && location.position.is_none_or(|position| position.is_valid())
         });

@@ -1,4 +1,4 @@
-use quayvox_protocol::access::RefusalReason;
+use quayvox_protocol::access::{Alert, AlertId, HeadsetMessage, RefusalReason};
 use quayvox_routing::operation::*;
 use quayvox_routing::{Operation, Profile};
 
@@ -35,8 +35,8 @@ fn a_page_is_not_forwarded_to_a_safety_critical_channel_unless_allowed() {
     assert_eq!(cluster.take_frame_counts(), [2, 2, 0]);
 }
 
-#[test]
-fn a_guest_expires_by_the_wall_clock_with_no_change_of_routes() {
+/// Headset 1 is a guest in the channel of headset 0.
+fn start_with_guest() -> Cluster {
     let mut cluster = Cluster::start(1, 2, &[("a", &[1, 2]), ("a", &[1, 2])]);
     let (name, profile) = (String::from("guest"), Profile::Guest.into());
     let expires_at_ms = Some(EXPIRY_MS);
@@ -53,6 +53,12 @@ fn a_guest_expires_by_the_wall_clock_with_no_change_of_routes() {
     let guest = &mut cluster.headsets[1];
     (guest.user, guest.view) = (cluster.snapshot.find_user(&name).unwrap().id, None);
     attach_again(&mut cluster, 1);
+    cluster
+}
+
+#[test]
+fn a_guest_expires_by_the_wall_clock_with_no_change_of_routes() {
+    let mut cluster = start_with_guest();
     for (time_ms, expected_count) in [(EXPIRY_MS - 1, 2), (EXPIRY_MS, 0)] {
         for port in [1, 2] {
             let now = cluster.now;
@@ -65,4 +71,18 @@ fn a_guest_expires_by_the_wall_clock_with_no_change_of_routes() {
     cluster.headsets[1].refusals.clear();
     attach_again(&mut cluster, 1);
     assert_eq!(cluster.headsets[1].refusals, [RefusalReason::NotEnrolled; 2]);
+}
+
+#[test]
+fn a_guest_offers_only_its_own_alert_and_learns_no_name_from_another() {
+    let mut cluster = start_with_guest();
+    for (sender_index, is_accepted) in [(0, false), (1, true)] {
+        let id = AlertId { user: cluster.headsets[sender_index].user.0, nonce: 1 };
+        cluster.send_message(1, HeadsetMessage::OfferAlert(Alert { id, ..Alert::default() }));
+        cluster.run_for_ms(2000);
+        assert_eq!(
+            [0, 1].map(|index| !cluster.headsets[index].alerts.is_empty()),
+            [is_accepted; 2]
+        );
+    }
 }

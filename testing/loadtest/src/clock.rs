@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use quayvox_harness::HarnessTime;
 
@@ -29,6 +29,13 @@ impl HarnessClock {
     /// On a worker, a correction can move the time back by `MAX_CORRECTION_US`.
     pub fn get_time(&self) -> HarnessTime {
         HarnessTime(self.get_raw_micros().saturating_add_signed(self.offset_us.load(Relaxed)))
+    }
+
+    /// Converts a recent timestamp of the kernel.
+    pub fn convert_wall_time(&self, time: SystemTime) -> HarnessTime {
+        // In this order, a preemption between the two reads makes the result later, never earlier.
+        let age = time.elapsed().unwrap_or_default();
+        self.get_time() - age
     }
 
     /// Returns this machine's time without the offset.

@@ -1,6 +1,7 @@
 //! Non-blocking UDP sockets, marked DSCP EF, with batched system calls.
 
 mod address;
+mod metadata;
 mod multi_address;
 mod receive;
 mod reply_address;
@@ -11,6 +12,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZeroU32;
 use std::os::fd::AsRawFd;
 
+pub use metadata::Metadata;
 pub use multi_address::{Arrival, MultiAddressSocket};
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg, setsockopt, sockopt};
 pub use receive::ReceiveBatch;
@@ -85,7 +87,7 @@ pub fn enable_timestamps(socket: &UdpSocket) -> io::Result<()> {
     Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
 }
 
-/// Makes the kernel report each datagram's traffic class, for [`ReceiveBatch::receive_classified`].
+/// Makes the kernel report each datagram's traffic class, for [`ReceiveBatch::receive_with_metadata`].
 pub fn enable_traffic_classes(socket: &UdpSocket) -> io::Result<()> {
     if socket.local_addr()?.is_ipv6() {
         setsockopt(socket, sockopt::Ipv6RecvTClass, &true)?;

@@ -1,19 +1,16 @@
 //! One socket that represents many clients of a load generator, each by its own local IPv4 address.
 //! A socket per client is cold at each use. See `journal/relay-benchmark.md`.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSlice};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use nix::errno::Errno;
-use nix::libc::{in_addr, in_pktinfo, timespec};
-use nix::sys::socket::{
-    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrIn, SockaddrStorage,
-    recvmmsg, sendmsg, setsockopt, sockopt,
-};
-use quayvox_protocol::machine::MAX_DATAGRAM_SIZE;
+use nix::libc::{in_addr, in_pktinfo};
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg, setsockopt, sockopt};
 use smallvec::SmallVec;
+
+use super::ReceiveBatch;
 
 const BATCH_SIZE: usize = 32;
 
@@ -29,7 +26,7 @@ pub struct Arrival {
 pub struct MultiAddressSocket {
     socket: UdpSocket,
     pub port: u16,
-    buffers: Box<[[u8; MAX_DATAGRAM_SIZE]; BATCH_SIZE]>,
+    batch: ReceiveBatch,
 }
 
 impl MultiAddressSocket {
@@ -40,8 +37,8 @@ impl MultiAddressSocket {
         super::enable_timestamps(&socket)?;
         super::enable_traffic_classes(&socket)?;
         setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
-        let buffers = Box::new([[0; MAX_DATAGRAM_SIZE]; BATCH_SIZE]);
-        Ok(Self { port: socket.local_addr()?.port(), socket, buffers })
+        let batch = ReceiveBatch::with_timestamps(BATCH_SIZE);
+        Ok(Self { port: socket.local_addr()?.port(), socket, batch })
     }
 
     /// A datagram that the kernel refuses is lost, as on a network.
@@ -57,44 +54,24 @@ impl MultiAddressSocket {
         );
     }
 
+    /// Returns how many bytes the kernel queues, its own overhead included.
+    pub fn get_buffer_size(&self) -> io::Result<usize> {
+        socket2::SockRef::from(&self.socket).recv_buffer_size()
+    }
+
     /// Returns up to `BATCH_SIZE` queued datagrams. It does not block.
     pub fn receive_batch(&mut self) -> io::Result<Vec<Arrival>> {
-        let control_buffer = Some(nix::cmsg_space!(timespec, in_pktinfo, u8));
-        let mut headers = MultiHeaders::<SockaddrIn>::preallocate(BATCH_SIZE, control_buffer);
-        let mut slices = self.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
-        let descriptor = self.socket.as_raw_fd();
-        let messages =
-            match recvmmsg(descriptor, &mut headers, &mut slices, MsgFlags::empty(), None) {
-                Err(Errno::EAGAIN | Errno::EINTR) => return Ok(Vec::new()),
-                result => result?,
-            };
-        let mut arrivals = Vec::with_capacity(BATCH_SIZE);
-        for message in messages {
-            let (mut destination, mut time, mut is_best_effort) = (None, None, false);
-            for control_message in message.cmsgs()? {
-                match control_message {
-                    ControlMessageOwned::Ipv4PacketInfo(information) => {
-                        destination = Some(u32::from_be(information.ipi_addr.s_addr).into())
-                    }
-                    ControlMessageOwned::ScmTimestampns(value) => {
-                        time = Some(SystemTime::UNIX_EPOCH + Duration::from(value))
-                    }
-                    ControlMessageOwned::Ipv4Tos(class) => is_best_effort = class == 0,
-                    _ => {}
-                }
-            }
-            if let (Some(source), Some(destination), Some(time), Some(payload)) =
-                (message.address, destination, time, message.iovs().next())
-            {
-                arrivals.push(Arrival {
-                    source: source.into(),
-                    destination,
-                    time,
-                    is_best_effort,
-                    payload: SmallVec::from_slice(payload),
-                });
-            }
-        }
+        let datagrams = self.batch.receive_with_metadata(&self.socket)?;
+        let mut arrivals = Vec::with_capacity(datagrams.len());
+        arrivals.extend(datagrams.filter_map(|(source, metadata, payload)| {
+            Some(Arrival {
+                source,
+                destination: metadata.destination?,
+                time: metadata.arrival_time?,
+                is_best_effort: metadata.is_best_effort,
+                payload: SmallVec::from_slice(payload),
+            })
+        }));
         Ok(arrivals)
     }
 }

@@ -4,7 +4,7 @@
 //! socket. So the WAN, partitions and isolations are applied here too, in place of the proxy.
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use quayvox_harness::network::{
@@ -30,7 +30,6 @@ enum Transit {
 }
 
 pub struct Radio {
-    pub local_ip: IpAddr,
     pub wired: WiredNetwork,
     pub wireless: WirelessNetwork<Datagram>,
     /// Datagrams for relays, each with the time at which its link delay ends.
@@ -54,7 +53,6 @@ impl Radio {
             kind: EndpointKind::Headset { user_index: agent.user_index },
         };
         Self {
-            local_ip: addresses.get_client_ip(),
             wired: environment.create_wired_network(),
             wireless: WirelessNetwork::new(clock.get_time(), conditions.clone(), *seed, stations),
             uplinks: VecDeque::new(),

@@ -7,12 +7,11 @@ use quayvox_harness::history::TimerStats;
 use quayvox_harness::network::Interface;
 use quayvox_harness::scheduler::HeadsetCommand;
 use quayvox_harness::{HarnessTime, TimerQueue};
-use quayvox_node::udp::bind_client_socket;
 
 use super::device::{Device, DeviceCommand, Input, MAX_TIMER_LAG};
 use super::radio::{Datagram, Radio};
 use crate::clock::HarnessClock;
-use crate::network::{Environment, RunEvent, SocketPoller, Tunnel};
+use crate::network::{DeviceSockets, Environment, RunEvent, Tunnel};
 use crate::record::WorkerRecord;
 
 pub enum ShardCommand {
@@ -34,7 +33,7 @@ pub struct Shard {
     inputs: TimerQueue<(usize, Input)>,
     /// Datagrams that take no tunnel, and wait for their link delay to pass.
     uplinks: TimerQueue<Datagram>,
-    poller: SocketPoller,
+    sockets: DeviceSockets,
     tunnel: Option<Tunnel>,
     radio: Radio,
     timers: TimerStats,
@@ -58,7 +57,7 @@ impl Shard {
             deadlines: vec![HarnessTime::NEVER; devices.len()],
             inputs: TimerQueue::new(),
             uplinks: TimerQueue::new(),
-            poller: SocketPoller::new(environment.clock.clone())?,
+            sockets: DeviceSockets::new(environment, devices.len())?,
             radio: Radio::new(environment, devices.iter().map(Device::get_config)),
             devices,
             tunnel,
@@ -133,7 +132,7 @@ impl Shard {
         if let Some(tunnel) = &mut self.tunnel {
             tunnel.exchange_packets(&mut self.timers, &mut impair_datagram)?;
         }
-        self.poller.receive_datagrams(impair_datagram)
+        self.sockets.receive_datagrams(impair_datagram)
     }
 
     fn poll_input(&mut self, now: HarnessTime) -> Option<(HarnessTime, (usize, Input))> {
@@ -184,8 +183,7 @@ impl Shard {
         if let Some(tunnel) = &mut self.tunnel {
             tunnel.rebind_device(index);
         }
-        self.poller
-            .insert_socket(index, bind_client_socket((self.radio.local_ip, 0).into())?.into())
+        self.sockets.rebind_socket(index)
     }
 
     fn finish_step(&mut self, index: usize, deadline: HarnessTime) {
@@ -212,10 +210,7 @@ impl Shard {
             let Datagram { device_index, interface, relay_address: destination, payload, .. } =
                 uplink;
             let index = self.get_socket_index(device_index, interface);
-            if let Some(socket) = self.poller.get_socket(index) {
-                // A full socket buffer or a missing route is packet loss, as on a real network.
-                let _ = socket.send_to(&payload, destination);
-            }
+            self.sockets.send_datagram(index, destination, &payload);
         }
     }
 }

@@ -68,20 +68,16 @@ impl SocketPoller {
         mut handle_datagram: impl FnMut(usize, HarnessTime, SocketAddr, bool, &[u8]),
     ) -> io::Result<()> {
         self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
-        // In this order, a preemption between the two reads makes arrivals later, never earlier.
-        let (wall_time, now) = (SystemTime::now(), self.clock.get_time());
         for Token(index) in self.events.iter().map(|event| event.token()) {
             let Some(socket) = &self.sockets[index] else { continue };
             let mut is_drained = false;
             while !is_drained {
-                let datagrams = self.batch.receive_classified(socket)?;
+                let datagrams = self.batch.receive_with_metadata(socket)?;
                 is_drained = datagrams.len() < BATCH_CAPACITY;
-                for (source, timestamp, is_best_effort, payload) in datagrams {
-                    let arrived_at = match timestamp.map(|time| wall_time.duration_since(time)) {
-                        Some(Ok(age)) => now - age,
-                        _ => self.clock.get_time(),
-                    };
-                    handle_datagram(index, arrived_at, source, is_best_effort, payload);
+                for (source, metadata, payload) in datagrams {
+                    let wall_time = metadata.arrival_time.unwrap_or_else(SystemTime::now);
+                    let arrived_at = self.clock.convert_wall_time(wall_time);
+                    handle_datagram(index, arrived_at, source, metadata.is_best_effort, payload);
                 }
             }
         }

@@ -75,17 +75,15 @@ impl Gateway {
         if let Some(node_index) = self.addresses.find_index(arrival.source)
             && let Some(&(peer, socket)) = self.headsets.get(index)
         {
-            // In this order, a preemption between the two reads only makes `relay_time` later.
-            let (age, now) = (arrival.time.elapsed().unwrap_or_default(), clock.get_time());
             let payload = arrival.payload[..].into();
             let datagram = TunnelDatagram {
                 socket,
                 node_index,
-                relay_time: now - age,
+                relay_time: clock.convert_wall_time(arrival.time),
                 is_best_effort: arrival.is_best_effort,
                 payload,
             };
-            self.socket.queue_datagram(now, peer, &datagram);
+            self.socket.queue_datagram(clock.get_time(), peer, &datagram);
         }
     }
 

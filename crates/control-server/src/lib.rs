@@ -41,6 +41,8 @@ mod scheduled_work;
 mod scheduler;
 mod secrets;
 mod sighting_exchange;
+mod site_load;
+mod site_sizing;
 mod snapshot_cache;
 mod soft_state;
 mod state;
@@ -236,6 +238,7 @@ async fn serve_api(
     tokio::spawn(soft_state::sightings::save_periodically(server.clone()));
     tokio::spawn(openid::supervise_recorded_sessions(server.clone()));
     tokio::spawn(route_expiry::expire_routes(server.clone()));
+    tokio::spawn(site_sizing::size_sites(server.clone()));
     tokio::spawn(bridges::calls::record_calls(server.clone()));
     tokio::spawn(bridges::emergencies::ring_numbers(server.clone()));
     tokio::spawn(scheduler::run_due_schedules(server.clone()));

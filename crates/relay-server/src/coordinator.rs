@@ -11,6 +11,7 @@ use quayvox_relay::{Coordinator, JobResult, RelayEvent, RelayStatus, WorkerEvent
 use quayvox_routing::Topology;
 
 use crate::kernel_limits::KernelLimitMonitor;
+use crate::load::BusyMeter;
 use crate::mailbox::Mailbox;
 use crate::revision_log::RevisionLog;
 use crate::wake_limiter::{WakeLimiter, read_thread_cpu_time};
@@ -41,6 +42,7 @@ pub(crate) struct CoordinatorThread {
     pub renewal: Renewal,
     pub wake_limiter: WakeLimiter,
     pub kernel_limits: KernelLimitMonitor,
+    pub busy_meter: BusyMeter,
     /// The topology of the last applied snapshot.
     pub topology: Arc<Topology>,
 }
@@ -59,6 +61,9 @@ impl CoordinatorThread {
             }
             if let Some(limits) = self.kernel_limits.sample_limits(self.clock.now()) {
                 self.coordinator.set_kernel_limits(limits);
+            }
+            if let Some(percent) = self.busy_meter.sample_percent(self.clock.now()) {
+                self.coordinator.set_busy_percent(percent);
             }
             self.exchange_jobs();
             self.exchange_with_workers();

@@ -71,10 +71,12 @@ pub fn run_relay(config: &NodeConfig, privileges: Privileges) -> anyhow::Result<
 
     let mailbox = Mailbox::new(event_loop.get_waker());
     let (unstarted_workers, workers) = worker::create_workers(&settings, ports, clock, &mailbox)?;
+    let busy_meter = load::BusyMeter { load: Arc::default(), window_start: clock.now() };
     let threads = worker_thread::spawn_threads(
         unstarted_workers,
         &placement.worker_cpus,
         settings.batch_interval,
+        &busy_meter.load,
         clock,
     )?;
     if config.relay.realtime.unwrap_or_else(realtime::is_realtime_granted) {
@@ -134,6 +136,7 @@ pub fn run_relay(config: &NodeConfig, privileges: Privileges) -> anyhow::Result<
         revision_log,
         wake_limiter: Default::default(),
         kernel_limits,
+        busy_meter,
         renewal,
         topology,
     }

@@ -28,6 +28,7 @@ pub(crate) fn spawn_threads(
     workers: Vec<Worker>,
     cpus: &[usize],
     batch_interval: Option<Duration>,
+    load: &Arc<SharedLoad>,
     clock: Clock,
 ) -> io::Result<Vec<JoinHandle<()>>> {
     let create_channel = |worker: &Worker| {
@@ -35,7 +36,6 @@ pub(crate) fn spawn_threads(
         ((sender, worker.waker.clone()), receiver)
     };
     let (threads, receivers): (Vec<_>, Vec<_>) = workers.iter().map(create_channel).unzip();
-    let load = Arc::new(SharedLoad::default());
     let mut handles = Vec::new();
     for (index, (worker, transferred_workers)) in workers.into_iter().zip(receivers).enumerate() {
         let thread = WorkerThread {

@@ -24,6 +24,9 @@ pub fn describe_operation(operation: &Operation) -> String {
         O::SetEscalationTimeout(SetEscalationTimeout { site, timeout_s }) => {
             format!("set the escalation timeout of site {site} to {timeout_s} s")
         }
+        O::SizeSite(SizeSite { site, relay_count }) => {
+            format!("use {relay_count} active relays for the load of site {site}")
+        }
         O::RemoveSite(RemoveSite { site }) => format!("remove site {site}"),
         O::AddNode(add) => format!(
             "add {} node {} at {}{}{}",

@@ -76,17 +76,17 @@ define_operations! { public {
     AddSite = 1 {
         #[prost(string, tag = 1)] pub name: String,
     }
-    /// Sets how many relays of the site take headsets. With 0, the number follows the site's users.
+    /// Sets how many relays of the site take headsets. With 0, the number follows the site's load.
     UpdateSite = 26 {
         #[prost(string, tag = 1)] pub site: String,
         #[prost(uint32, tag = 2)] pub active_relays: u32,
     }
-    /// Fails while a node, user or channel belongs to the site.
     /// Sets after how many seconds an unacknowledged emergency of the site escalates; 1 to 600.
     SetEscalationTimeout = 240 {
         #[prost(string, tag = 1)] pub site: String,
         #[prost(uint32, tag = 2)] pub timeout_s: u32,
     }
+    /// Fails while a node, user or channel belongs to the site.
     RemoveSite = 2 {
         #[prost(string, tag = 1)] pub site: String,
     }
@@ -243,6 +243,11 @@ define_operations! { public {
         #[prost(bool, tag = 2)] pub allowed: bool,
     }
 } internal {
+    /// Records how many active relays the site's measured load needs.
+    SizeSite = 360 {
+        #[prost(string, tag = 1)] pub site: String,
+        #[prost(uint32, tag = 2)] pub relay_count: u32,
+    }
     /// Adds a guest, a line or an announcement. All of its headsets have `profile`.
     AddExternalUser = 280 {
         #[prost(string, tag = 1)] pub name: String,
@@ -366,6 +371,7 @@ impl Operation {
                 | Self::SetNodeHost(_)
                 | Self::SetNodeRoom(_)
                 | Self::SetEscalationTimeout(_)
+                | Self::SizeSite(_)
                 | Self::RotateAuthority(_)
         )
     }

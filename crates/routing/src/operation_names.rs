@@ -34,6 +34,7 @@ macro_rules! visit_names {
             O::AddSite(add) => (Site, None, Some($($borrow)+ add.name), None, [None, None]),
             O::UpdateSite(UpdateSite { site, .. })
             | O::SetEscalationTimeout(SetEscalationTimeout { site, .. })
+            | O::SizeSite(SizeSite { site, .. })
             | O::RemoveSite(RemoveSite { site }) => (Site, Some(site), None, None, [None, None]),
             O::AddNode(add) => {
                 (Node, None, Some($($borrow)+ add.name), Some($($borrow)+ add.site), [None, None])

@@ -57,6 +57,9 @@ pub struct Site {
     /// An operator has set `active_relay_count`.
     #[serde(default)]
     pub has_fixed_relay_count: bool,
+    /// The number of active relays that the site's load has needed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub measured_relay_count: Option<u32>,
     /// In a headset's slice: some relays of the site are omitted.
     #[serde(default)]
     pub is_partial: bool,

@@ -176,9 +176,8 @@ fn sample_relays(state: &NodeState, sample: &mut Hour) {
         let report = state.soft.get_relay_report(relay.id);
         let is_overloaded =
             state.soft.get_relay_health(relay.id).is_some_and(|health| health.is_overloaded);
-        let load_percent = report.and_then(|report| {
-            report.primary_listener_count.saturating_mul(100).checked_div(report.listener_capacity)
-        });
+        let load_percent =
+            report.and_then(|report| report.busy_percent.checked_div(report.worker_count));
         let counts = RelayCounts {
             site: state.get_site_name(relay.site),
             reachable_s: report.is_some().into(),

@@ -75,9 +75,14 @@ impl Cluster {
     fn run_seconds(&mut self, count: i64) {
         for _ in 0..count {
             for relay in 1..=2 {
-                let (primary_listener_count, listener_capacity) = (500 * relay, 2500);
-                let report =
-                    RelayReport { primary_listener_count, listener_capacity, ..Default::default() };
+                let (primary_listener_count, busy_percent, worker_count) =
+                    (500 * relay, 40 * relay, 2);
+                let report = RelayReport {
+                    primary_listener_count,
+                    busy_percent,
+                    worker_count,
+                    ..Default::default()
+                };
                 match self.has_relays {
                     true => self.send_message(relay, RelayToControl::Status(report)),
                     false => self.state.soft.mark_unreachable(NodeId(relay)),

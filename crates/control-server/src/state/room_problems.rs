@@ -1,43 +1,37 @@
 //! Whether each site would keep its speech after the loss of any one room.
 
-use std::collections::BTreeMap;
-
 use quayvox_api::types::{Problem, ProblemKind as Kind};
 use quayvox_routing::Site;
 
 use super::NodeState;
+use crate::site_load::SiteLoad;
 
 pub fn check_rooms(state: &NodeState, problems: &mut Vec<Problem>) {
     problems.extend(state.get_topology().sites.values().filter_map(|site| check_site(state, site)));
 }
 
-/// Nothing is known about a site whose relays have no rooms, and one with fewer than two serving
-/// relays has a problem of its own.
+/// A site with fewer than two serving relays has a problem of its own.
 fn check_site(state: &NodeState, Site { id, name, .. }: &Site) -> Option<Problem> {
-    let relays = || state.get_topology().iter_site_relays(*id);
-    relays().find(|relay| relay.room.is_some())?;
-    let (mut rooms, mut listener_count, mut serving_count) = (BTreeMap::new(), 0, 0);
-    for relay in relays() {
-        let Some(report) = state.soft.get_relay_report(relay.id) else { continue };
-        listener_count += u64::from(report.primary_listener_count);
-        if !relay.draining {
-            let (capacity, _) = rooms.entry(relay.get_room_key()).or_insert((0, &relay.room));
-            *capacity += u64::from(report.listener_capacity);
-            serving_count += 1;
-        }
-    }
-    let (largest_capacity, room) = rooms.values().max().filter(|_| serving_count >= 2)?;
-    let room = room.as_ref().map_or("the unnamed room".into(), |room| format!("room {room}"));
-    if rooms.len() == 1 {
+    let load = SiteLoad::measure(state, *id).filter(|load| load.relays.len() >= 2)?;
+    let (capacity, relay) = load.compute_remaining_capacity(load.relays.len());
+    let has_rooms = state.get_topology().iter_site_relays(*id).any(|relay| relay.room.is_some());
+    let unit = match &relay.room {
+        Some(room) => format!("room {room}"),
+        None if has_rooms => "the unnamed room".into(),
+        None => relay.name.to_string(),
+    };
+    if has_rooms
+        && load.relays.iter().all(|(other, _)| other.get_room_key() == relay.get_room_key())
+    {
         let message =
-            format!("All working relays of {name} are in {room}: its loss would stop them all.");
+            format!("All working relays of {name} are in {unit}: its loss would stop them all.");
         return Some(Problem::new(Kind::SingleRoom, name, message));
     }
-    let capacity = rooms.values().map(|(capacity, _)| capacity).sum::<u64>() - largest_capacity;
-    (capacity < listener_count).then(|| {
+    (capacity < load.busy_percent).then(|| {
         let message = format!(
-            "Without {room}, the relays of {name} can carry {capacity} of its {listener_count} \
-             headsets. Add relays or workers in another room."
+            "Without {unit}, the relays of {name} could carry {}% of its present load. Add relays \
+             or workers in another room.",
+            100 * u64::from(capacity) / u64::from(load.busy_percent)
         );
         Problem::new(Kind::RoomCapacity, name, message)
     })

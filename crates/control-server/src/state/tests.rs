@@ -7,7 +7,7 @@ use quayvox_protocol::access::{Alert, AlertId, ListenerStatistics};
 use quayvox_protocol::distribution::{
     KernelLimit, RelayHealth, RelayReport, RelayToControl, SessionReport, SessionReports,
 };
-use quayvox_routing::operation::{AddChannel, AddNode, SetNodeRoom};
+use quayvox_routing::operation::{AddChannel, AddNode, SetNodeRoom, UpdateSite};
 use quayvox_routing::{Change, Lineage, NodeId, Operation, Snapshot};
 
 use super::NodeState;
@@ -22,7 +22,7 @@ fn create_state() -> NodeState {
     let mut state = NodeState { accepts_requests: true, ..NodeState::default() };
     state.replicated.snapshot = Snapshot::new(Lineage(1)).apply_change(&change).unwrap().snapshot;
     for relay in 1..=4 {
-        let report = RelayReport { is_current: true, ..RelayReport::default() };
+        let report = RelayReport { is_current: true, worker_count: 1, ..RelayReport::default() };
         send_message(&mut state, relay, RelayToControl::Status(report));
         send_health(&mut state, relay, |health| health.has_reachable_headsets = true);
     }
@@ -69,20 +69,87 @@ fn a_site_needs_two_rooms_and_the_capacity_to_lose_either() {
     set_room(&mut state, "relay-2", "gate House ");
     assert_problems(&state, &[(Kind::SingleRoom, "North")]);
     set_room(&mut state, "relay-2", "Workshop");
-    for (primary_listener_count, expected) in
-        [(1250, &[][..]), (1251, &[(Kind::RoomCapacity, "North")])]
-    {
-        for (relay, listener_capacity) in [(1, 2500), (2, 10_000)] {
-            let report = RelayReport {
-                is_current: true,
-                primary_listener_count,
-                listener_capacity,
-                ..RelayReport::default()
-            };
-            send_message(&mut state, relay, RelayToControl::Status(report));
-        }
+    for (busy_percent, expected) in [(40, &[][..]), (41, &[(Kind::RoomCapacity, "North")])] {
+        send_load(&mut state, 1, 1, busy_percent);
+        send_load(&mut state, 2, 4, busy_percent);
         assert_problems(&state, expected);
     }
+}
+
+fn send_load(state: &mut NodeState, relay: u32, worker_count: u32, busy_percent: u32) {
+    let report = RelayReport { is_current: true, worker_count, busy_percent, ..Default::default() };
+    send_message(state, relay, RelayToControl::Status(report));
+}
+
+#[test]
+fn a_site_without_rooms_needs_the_capacity_to_lose_a_relay() {
+    let mut state = create_state();
+    send_load(&mut state, 3, 1, 90);
+    assert_problems(&state, &[(Kind::RoomCapacity, "South")]);
+}
+
+/// Gives North eight relays of one worker each, in `room_count` rooms.
+fn create_large_site(room_count: u32) -> NodeState {
+    let mut state = create_state();
+    let relays = (5..=10).map(|index| {
+        let (name, address) = (format!("relay-{index}"), format!("192.0.2.{index}:7400"));
+        AddNode { name, site: "North".into(), address, ..AddNode::default() }.into()
+    });
+    let rooms = [1, 2, 5, 6, 7, 8, 9, 10].into_iter().filter(|_| room_count > 0).map(|index| {
+        let (node, room) = (format!("relay-{index}"), format!("room-{}", index % room_count));
+        SetNodeRoom { node, room }.into()
+    });
+    let change = relays.chain(rooms).collect();
+    state.replicated.snapshot = state.snapshot.apply_change(&change).unwrap().snapshot;
+    state
+}
+
+/// Reports each (time_s, busy_percent) for North, and returns its number of active relays after each.
+fn size_large_site(mut state: NodeState, samples: &[(u64, u32)]) -> Vec<usize> {
+    let (mut sizer, start) = (crate::site_sizing::SiteSizer::default(), Instant::now());
+    let site = state.snapshot.topology.find_site("North").unwrap().id;
+    let apply_sample = |&(time_s, busy_percent): &(u64, u32)| {
+        for relay in [1, 2, 5, 6, 7, 8, 9, 10] {
+            send_load(&mut state, relay, 1, busy_percent * u32::from(relay == 1));
+        }
+        let now = start + std::time::Duration::from_secs(time_s);
+        for operation in sizer.poll_operations(now, &state) {
+            let change = Operation::from(operation).into();
+            state.replicated.snapshot = state.snapshot.apply_change(&change).unwrap().snapshot;
+        }
+        state.snapshot.topology.partition_relays(site).0.len()
+    };
+    samples.iter().map(apply_sample).collect()
+}
+
+#[test]
+fn spares_become_active_before_the_loss_of_a_room_would_saturate_a_site() {
+    let samples = [(0, 80), (1, 160), (40, 160), (80, 161), (81, 400), (120, 2000)];
+    assert_eq!(size_large_site(create_large_site(0), &samples), [3, 3, 3, 4, 4, 8]);
+    assert_eq!(size_large_site(create_large_site(2), &samples[..4]), [3, 4, 4, 6]);
+}
+
+#[test]
+fn a_relay_becomes_a_spare_after_a_day_in_which_no_shift_needed_it() {
+    const DAY_S: u64 = 24 * 3600;
+    let samples =
+        [(0, 400), (1, 400), (60, 400), (DAY_S + 1, 10), (DAY_S + 9, 200), (2 * DAY_S + 1, 10)];
+    assert_eq!(size_large_site(create_large_site(0), &samples), [6, 6, 6, 6, 6, 4]);
+}
+
+#[test]
+fn silent_relays_activate_no_spare() {
+    let state = create_large_site(0);
+    let mut sizer = crate::site_sizing::SiteSizer::default();
+    assert_eq!(sizer.poll_operations(Instant::now(), &state), []);
+}
+
+#[test]
+fn a_fixed_number_of_active_relays_ignores_the_load() {
+    let mut state = create_large_site(0);
+    let change = Operation::from(UpdateSite { site: "North".into(), active_relays: 4 }).into();
+    state.replicated.snapshot = state.snapshot.apply_change(&change).unwrap().snapshot;
+    assert_eq!(size_large_site(state, &[(0, 2000)]), [4]);
 }
 
 #[test]

@@ -101,9 +101,12 @@ pub struct RelayReport {
     /// The relay's [`super::RULES_VERSION`]; 0 before version 4.
     #[prost(uint32, tag = "22")]
     pub rules_version: u32,
-    /// For how many headsets its forwarding threads can be the primary; 0 if it is unknown.
+    /// Its forwarding threads; 0 if it states no load.
     #[prost(uint32, tag = "23")]
-    pub listener_capacity: u32,
+    pub worker_count: u32,
+    /// The sum of their busy times in the last few seconds, as a percentage of one core.
+    #[prost(uint32, tag = "360")]
+    pub busy_percent: u32,
     /// `EvacuationMessage::version` of the relay's site; 0 if it has none.
     #[prost(uint64, tag = "200")]
     pub evacuation_message_version: u64,

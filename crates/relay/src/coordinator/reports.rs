@@ -17,8 +17,6 @@ use super::sessions::AttachedSession;
 use super::timers::Timer;
 use crate::worker::{Instruction, LineLevel, WorkerTraffic};
 
-/// A little under the measured capacity of one core; see `docs/results.md`.
-const LISTENERS_PER_WORKER: u32 = 2500;
 const MIN_BATCH_DELAY: Duration = Duration::from_millis(50);
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(200);
 /// Each control node gets every relay's reports, so a larger cluster batches them for longer.
@@ -32,6 +30,7 @@ pub(super) struct Reports {
     pub wall_clock_ms: Option<i64>,
     pub gateway_certificate_hashes: Vec<bytes::Bytes>,
     kernel_limits: Vec<i32>,
+    busy_percent: u32,
     /// By worker index.
     pub traffic: BTreeMap<usize, WorkerTraffic>,
 }
@@ -49,6 +48,11 @@ impl Reports {
 }
 
 impl Coordinator {
+    /// See `RelayReport::busy_percent`.
+    pub fn set_busy_percent(&mut self, busy_percent: u32) {
+        self.reports.busy_percent = busy_percent;
+    }
+
     pub fn set_kernel_limits(&mut self, limits: Vec<KernelLimit>) {
         self.reports.kernel_limits = limits.into_iter().map(Into::into).collect();
     }
@@ -216,7 +220,8 @@ impl Coordinator {
             administration_time_ms: self.replica.store.get_rejections().administration_time_ms,
             wall_clock_ms: self.reports.wall_clock_ms,
             rules_version: quayvox_protocol::distribution::RULES_VERSION,
-            listener_capacity: self.config.worker_count as u32 * LISTENERS_PER_WORKER,
+            worker_count: self.config.worker_count as u32,
+            busy_percent: self.reports.busy_percent,
             has_recovery_data: !self.replica.store.get_rejections().digests.is_empty()
                 || (!self.peers.is_spare && self.alerts.has_closed_alerts()),
         })

@@ -148,6 +148,7 @@ impl Snapshot {
             Operation::AddSite(operation) => self.add_site(&operation.name),
             Operation::UpdateSite(operation) => self.update_site(operation),
             Operation::SetEscalationTimeout(operation) => self.set_escalation_timeout(operation),
+            Operation::SizeSite(operation) => self.size_site(operation),
             Operation::RemoveSite(operation) => self.remove_site(&operation.site),
             Operation::AddNode(operation) => self.add_node(operation),
             Operation::UpdateNode(operation) => self.update_node(operation),

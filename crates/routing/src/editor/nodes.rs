@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use super::*;
 use crate::active_relays::compute_active_relay_count;
 use crate::operation::{
-    AddNode, RotateAuthority, SetEscalationTimeout, SetNodeHost, SetNodeRoom, UpdateNode,
+    AddNode, RotateAuthority, SetEscalationTimeout, SetNodeHost, SetNodeRoom, SizeSite, UpdateNode,
     UpdateSite,
 };
 
@@ -62,6 +62,13 @@ impl Snapshot {
         Ok(())
     }
 
+    pub(super) fn size_site(&mut self, operation: &SizeSite) -> EditResult {
+        let mut site = self.topology.sites[&self.resolve_site(&operation.site)?].clone();
+        site.measured_relay_count = Some(operation.relay_count.max(MIN_ACTIVE_RELAY_COUNT as u32));
+        self.edit_topology().sites.insert(site.id, site);
+        Ok(())
+    }
+
     pub(super) fn set_escalation_timeout(
         &mut self,
         operation: &SetEscalationTimeout,
@@ -91,7 +98,8 @@ impl Snapshot {
         self.update_active_relay_counts();
     }
 
-    /// Sets the automatic `active_relay_count` of each site from its users.
+    /// Sets the automatic `active_relay_count` of each site from its load or, until that has been
+    /// measured, from its users.
     pub fn update_active_relay_counts(&mut self) {
         let (topology, mut user_counts) = (self.topology.clone(), BTreeMap::<_, usize>::new());
         let may_have_spares =
@@ -103,7 +111,8 @@ impl Snapshot {
         let count_users = |site| user_counts.get(&site).copied().unwrap_or(0);
         for site in topology.sites.values().filter(|site| !site.has_fixed_relay_count) {
             let user_count = count_users(Some(site.id)) + count_users(None) / topology.sites.len();
-            let count = compute_active_relay_count(user_count);
+            let count = (site.measured_relay_count)
+                .map_or(compute_active_relay_count(user_count), |count| count as usize);
             let active_relay_count =
                 (count < topology.iter_site_relays(site.id).count()).then_some(count as u32);
             if active_relay_count != site.active_relay_count {

@@ -34,6 +34,8 @@ struct SiteRecord {
     is_partial: bool,
     #[prost(uint32, optional, tag = 240)]
     escalation_timeout_s: Option<u32>,
+    #[prost(uint32, optional, tag = 360)]
+    measured_relay_count: Option<u32>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -75,6 +77,7 @@ impl From<&Topology> for TopologyRecord {
             name: site.name.to_string(),
             active_relay_count: site.active_relay_count,
             has_fixed_relay_count: site.has_fixed_relay_count,
+            measured_relay_count: site.measured_relay_count,
             is_partial: site.is_partial,
             escalation_timeout_s: site.escalation_timeout_s,
         });
@@ -112,6 +115,7 @@ impl TryFrom<TopologyRecord> for Topology {
                 name: record.name.into(),
                 active_relay_count: record.active_relay_count,
                 has_fixed_relay_count: record.has_fixed_relay_count,
+                measured_relay_count: record.measured_relay_count,
                 is_partial: record.is_partial,
                 escalation_timeout_s: record.escalation_timeout_s,
             };

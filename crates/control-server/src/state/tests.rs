@@ -93,7 +93,7 @@ fn create_large_site(room_count: u32) -> NodeState {
     let mut state = create_state();
     let relays = (5..=10).map(|index| {
         let (name, address) = (format!("relay-{index}"), format!("192.0.2.{index}:7400"));
-        AddNode { name, site: "North".into(), address, ..AddNode::default() }.into()
+        Operation::from(AddNode { name, site: "North".into(), address, ..AddNode::default() })
     });
     let rooms = [1, 2, 5, 6, 7, 8, 9, 10].into_iter().filter(|_| room_count > 0).map(|index| {
         let (node, room) = (format!("relay-{index}"), format!("room-{}", index % room_count));

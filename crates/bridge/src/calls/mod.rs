@@ -38,7 +38,7 @@ pub fn spawn_telephony(
     let serve_calls = move || {
         while !shutdown.load(Ordering::Relaxed) {
             agent.set_draining(lines.is_draining());
-            lines.set_trunk_problem(agent.get_status().registration_problem);
+            lines.set_trunk_problem(agent.get_status().pbx_problem);
             let incoming = agent.receive_call(POLL_INTERVAL);
             let incoming = incoming.and_then(|incoming| open_call(&lines, incoming));
             let outgoing = std::iter::from_fn(|| lines.poll_dial());

@@ -15,6 +15,7 @@ use super::source_latch::Sender;
 use super::srtp::SrtpState;
 use super::{MediaError, PayloadFormat, SourceFilter, SrtpKey};
 
+const MAX_REPLACED_SOURCE_COUNT: usize = 16;
 const MAX_DIGIT_COUNT: usize = 32;
 /// Events above it are not DTMF.
 const MAX_DIGIT_EVENT: u8 = 15;
@@ -52,6 +53,8 @@ pub struct RtpReceiver {
     srtp: SrtpState,
     ignored_ssrc: Option<u32>,
     sender: Option<Sender>,
+    /// The sources of earlier negotiations, each after its signalled address. They may still send.
+    replaced_sources: Vec<(SocketAddr, SocketAddr)>,
     buffer: JitterBuffer,
     resampler: Upsampler,
     /// The RTP timestamps of the latest two events. All packets of an event have the same one.
@@ -74,6 +77,7 @@ impl RtpReceiver {
             srtp,
             ignored_ssrc: None,
             sender: None,
+            replaced_sources: Vec::new(),
             buffer: JitterBuffer::new(format.codec)?,
             resampler: Upsampler::new(format.codec.get_sample_rate()),
             event_timestamps: [None; 2],
@@ -94,6 +98,20 @@ impl RtpReceiver {
             self.resampler = Upsampler::new(format.codec.get_sample_rate());
         }
         if filter != self.filter {
+            if let (
+                SourceFilter::Call { signalled: old, .. },
+                SourceFilter::Call { signalled, .. },
+            ) = (&self.filter, &filter)
+            {
+                let sources = [Some(*old), self.get_source()];
+                self.replaced_sources
+                    .extend(sources.into_iter().flatten().map(|source| (*old, source)));
+                self.replaced_sources
+                    .retain(|(old, source)| old != signalled && source != signalled);
+                let excess_count =
+                    self.replaced_sources.len().saturating_sub(MAX_REPLACED_SOURCE_COUNT);
+                self.replaced_sources.drain(..excess_count);
+            }
             self.sender = None;
             self.buffer.restart_stream();
         }
@@ -137,6 +155,7 @@ impl RtpReceiver {
         let sender =
             Sender { address, ssrc: u32::from_be_bytes(*ssrc), last_packet_time: arrival_time };
         if self.ignored_ssrc == Some(sender.ssrc)
+            || self.replaced_sources.iter().any(|(_, source)| *source == address)
             || !self.filter.accepts_sender(self.sender.as_ref(), &sender)
         {
             return Err(DropReason::UnknownSource);

@@ -20,7 +20,7 @@ use super::call::CallLink;
 use super::caller::protect_display_names;
 use super::config::{read_file, read_password};
 use super::media_ports::MediaPorts;
-use super::registration::RegistrationState;
+use super::registration::PbxState;
 use super::transport::{
     MessageDiverter, PeerFilter, ScreenedSocket, accept_connections, bind_sockets, bind_tls,
 };
@@ -38,8 +38,8 @@ const CONNECTION_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 pub struct SipStatus {
     pub call_count: usize,
     pub is_registered: bool,
-    /// Why the latest registration failed.
-    pub registration_problem: Option<String>,
+    /// Why the PBX is unusable: a failed registration, or unanswered probes.
+    pub pbx_problem: Option<String>,
     pub refused_call_count: u64,
     /// Datagrams and connections from addresses that are not peers.
     pub unknown_source_count: u64,
@@ -58,7 +58,7 @@ pub(super) struct Shared {
     tls_address: Option<SocketAddr>,
     authenticator: Mutex<Authenticator>,
     call_permits: Arc<Semaphore>,
-    registration: Mutex<RegistrationState>,
+    pbx_state: Mutex<PbxState>,
     runtime: Handle,
     /// Each task of `spawn_task` holds a receiver.
     running_tasks: watch::Sender<()>,
@@ -83,8 +83,8 @@ impl Shared {
         self.authenticator.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn lock_registration(&self) -> MutexGuard<'_, RegistrationState> {
-        self.registration.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn lock_pbx_state(&self) -> MutexGuard<'_, PbxState> {
+        self.pbx_state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn create_contact(&self, transport: Transport) -> Uri {
@@ -93,7 +93,7 @@ impl Shared {
         };
         // Without a TLS listener, the PBX reaches the bridge only over the registered connection.
         let tls_address = (transport == Transport::Tls).then(|| {
-            self.tls_address.map(publish).or_else(|| self.lock_registration().source.clone())
+            self.tls_address.map(publish).or_else(|| self.lock_pbx_state().source.clone())
         });
         let address = tls_address.flatten().unwrap_or_else(|| publish(self.address));
         let user = self.config.pbx.as_ref().map_or("bridge", |pbx| &pbx.username);
@@ -184,11 +184,11 @@ impl SipAgent {
 
     pub fn get_status(&self) -> SipStatus {
         let shared = &self.shared;
-        let registration = shared.lock_registration();
+        let registration = shared.lock_pbx_state();
         SipStatus {
             call_count: shared.config.max_calls - shared.call_permits.available_permits(),
             is_registered: registration.is_registered,
-            registration_problem: registration.problem.clone(),
+            pbx_problem: registration.problem.clone(),
             refused_call_count: shared.refused_call_count.load(Ordering::Relaxed),
             unknown_source_count: shared.filter.dropped_count.load(Ordering::Relaxed),
         }
@@ -268,7 +268,7 @@ async fn start_tasks(
         tls_address: tls.as_ref().and_then(|(listener, _)| listener.local_addr().ok()),
         authenticator: Mutex::new(Authenticator::new(&config)?),
         call_permits: Arc::new(Semaphore::new(config.max_calls)),
-        registration: Mutex::default(),
+        pbx_state: Mutex::default(),
         runtime: Handle::current(),
         running_tasks: watch::Sender::new(()),
         is_stopping: AtomicBool::new(false),
@@ -280,8 +280,14 @@ async fn start_tasks(
     if let Some((listener, acceptor)) = tls {
         tokio::spawn(accept_connections(shared.clone(), listener, Some(acceptor)));
     }
-    if let Some(pbx) = shared.config.pbx.clone().filter(|pbx| pbx.register) {
-        shared.spawn_task(registration::maintain_registration(shared.clone(), pbx));
+    match shared.config.pbx.clone() {
+        Some(pbx) if pbx.register => {
+            shared.spawn_task(registration::maintain_registration(shared.clone(), pbx));
+        }
+        Some(pbx) if pbx.probe_interval_s > 0 => {
+            tokio::spawn(super::trunk_probe::probe_trunk(shared.clone(), pbx));
+        }
+        _ => {}
     }
     let endpoint = shared.dialogs.endpoint.clone();
     tokio::spawn(async move {

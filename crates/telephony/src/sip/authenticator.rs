@@ -1,5 +1,6 @@
 //! Digest authentication of incoming calls (RFC 3261, section 22).
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
@@ -33,6 +34,8 @@ impl Authenticator {
                 path.map(|path| read_password("peers.password_file", path)).transpose()?;
             peers.push((peer.address, peer.username.clone().zip(password)));
         }
+        // The most specific entry applies, and of two equal ones that with a password.
+        peers.sort_by_key(|(network, account)| Reverse((network.prefix_len(), account.is_some())));
         Ok(Self { peers, nonces: VecDeque::new() })
     }
 

@@ -17,21 +17,28 @@ pub struct Caller {
 
 impl Caller {
     pub(super) fn from_request(request: &Request) -> Self {
-        let from = request.from_header().and_then(|header| typed::From::parse(header.value()));
-        let Ok(from) = from else { return Self::default() };
+        // A PBX states the true caller in P-Asserted-Identity (RFC 3325), even if From is anonymous.
+        let parse_identity = |name| {
+            let value = request.header_value(name)?;
+            typed::From::parse(&substitute_characters(&value).unwrap_or(value)).ok()
+        };
+        let identities = ["P-Asserted-Identity", "From"].map(parse_identity);
+        let Some(identity) = identities.iter().flatten().next() else { return Self::default() };
+        let name =
+            identities.iter().flatten().find_map(|identity| identity.display_name.as_deref());
         let restore_character = |character| {
             SUBSTITUTES.iter().find(|pair| pair.1 == character).map_or(character, |pair| pair.0)
         };
-        let name: String =
-            from.display_name.unwrap_or_default().chars().map(restore_character).collect();
-        Self { number: get_user(&from.uri), name: clean_text(&name) }
+        let name: String = name.unwrap_or_default().chars().map(restore_character).collect();
+        Self { number: get_user(&identity.uri), name: clean_text(&name) }
     }
 }
 
 /// Returns the decoded user part of `uri`, without its parameters.
 pub(super) fn get_user(uri: &Uri) -> String {
-    // `rsipstack` parses the number of a `tel:` URI as its host.
-    let host = uri.to_string().starts_with("tel:").then(|| uri.host().to_string());
+    // `rsipstack` parses the number of a `tel:` URI, and a user that has parameters, as the host.
+    let text = uri.to_string();
+    let host = (text.starts_with("tel:") || text.contains('@')).then(|| uri.host().to_string());
     let user = uri.user().or(host.as_deref()).and_then(|user| user.split(';').next());
     let user = user.unwrap_or_default();
     clean_text(&percent_encoding::percent_decode_str(user).decode_utf8_lossy())

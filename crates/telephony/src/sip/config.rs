@@ -30,7 +30,7 @@ pub struct SipConfig {
     /// The address that peers reach, if it is not that of `listen`.
     pub public_address: Option<IpAddr>,
     pub tls: Option<TlsConfig>,
-    /// The first entry that matches a request's source applies to it.
+    /// The most specific entry that matches a request's source applies to it.
     pub peers: Vec<PeerConfig>,
     pub pbx: Option<PbxConfig>,
     pub max_calls: usize,
@@ -96,6 +96,13 @@ pub struct PbxConfig {
     pub register: bool,
     #[serde(default)]
     pub allowed_prefixes: Vec<String>,
+    /// The time between OPTIONS requests, unless the bridge registers. 0 sends none.
+    #[serde(default = "get_default_probe_interval")]
+    pub probe_interval_s: u32,
+}
+
+fn get_default_probe_interval() -> u32 {
+    20
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]

@@ -16,6 +16,7 @@ mod registration;
 mod session;
 mod session_timer;
 mod transport;
+mod trunk_probe;
 
 pub use agent::{SipAgent, SipStatus};
 pub use call::{Call, CallState, EndReason, Rejection};

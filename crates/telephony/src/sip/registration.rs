@@ -22,7 +22,7 @@ const REFUSAL_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct RegistrationState {
+pub(super) struct PbxState {
     pub is_registered: bool,
     pub problem: Option<String>,
     /// The bridge's address as the PBX sees it.
@@ -68,7 +68,7 @@ pub(super) async fn maintain_registration(shared: Arc<Shared>, pbx: PbxConfig) {
             };
             let problem =
                 cause.map(|cause| format!("cannot register at the PBX {}: {cause}", pbx.address));
-            *shared.lock_registration() = RegistrationState {
+            *shared.lock_pbx_state() = PbxState {
                 is_registered: is_active && problem.is_none(),
                 problem: problem.filter(|_| is_active),
                 source: registration.public_address.clone(),

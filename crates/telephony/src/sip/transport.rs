@@ -51,16 +51,36 @@ pub(super) struct ScreenedSocket {
     pub filter: Arc<PeerFilter>,
 }
 
+/// Rewrites headers that are not UTF-8, at which `rsipstack` stops parsing. Returns the new length.
+fn convert_latin1_headers(buffer: &mut [u8], length: usize) -> usize {
+    let message = &buffer[..length];
+    let header_length = message.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap_or(0);
+    let mut converted = Vec::new();
+    for chunk in message[..header_length].utf8_chunks() {
+        converted.extend(chunk.valid().as_bytes());
+        converted
+            .extend(String::from_iter(chunk.invalid().iter().copied().map(char::from)).bytes());
+    }
+    converted.extend(&message[header_length..]);
+    let Some(target) = buffer.get_mut(..converted.len()) else { return length };
+    target.copy_from_slice(&converted);
+    converted.len()
+}
+
 #[async_trait]
 impl rsipstack::platform::net::UdpSocket for ScreenedSocket {
     async fn recv_from(&self, buffer: &mut [u8]) -> rsipstack::Result<(usize, SocketAddr)> {
         loop {
             let (length, source) = self.socket.recv_from(buffer).await?;
+            if !self.filter.admit_source(source) {
+                continue;
+            }
+            let length = convert_latin1_headers(buffer, length);
             let parse_message = || {
                 let message = SipMessage::try_from(&buffer[..length]).ok()?;
                 SipConnection::update_msg_received(message, source, Transport::Udp).ok()
             };
-            if self.filter.admit_source(source) && confine_panic(parse_message).is_some() {
+            if confine_panic(parse_message).is_some() {
                 return Ok((length, source));
             }
         }

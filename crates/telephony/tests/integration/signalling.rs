@@ -90,6 +90,47 @@ fn sends_rtp_to_where_the_callers_rtp_comes_from() {
 }
 
 #[test]
+fn a_renegotiated_address_replaces_a_source_that_still_sends() {
+    let (agent, clock) = (start_agent(LOOPBACK_PEER), Clock::new());
+    let mut peer = Peer::connect(&agent);
+    let (incoming, response) = peer.establish_call(&agent, "");
+    let (mut call, mut other_socket) = (incoming.call, Peer::bind("127.0.0.1").rtp);
+    let packet = [&[0x80, 0][..], &[1; 170]].concat();
+    for expected_count in 1..=3 {
+        std::mem::swap(&mut peer.rtp, &mut other_socket);
+        peer.run_transaction("INVITE", "", &peer.create_sdp("RTP/AVP 0"), 200);
+        other_socket.send_to(&packet, ("127.0.0.1", get_rtp_port(&response))).unwrap();
+        wait_until(|| {
+            call.receive_packets(clock.now());
+            call.get_counters().unknown_source_count == expected_count
+        });
+        assert_eq!(peer.receive_frame(&mut call).len(), 172);
+    }
+}
+
+#[test]
+fn reads_numbers_and_names_as_pbxs_write_them() {
+    let agent = start_agent(LOOPBACK_PEER);
+    let mut peer = Peer::connect(&agent);
+    let identity = "P-Asserted-Identity: \"Ana <4>\" <sip:2001@pbx>, <tel:+312001>\r\n";
+    for (headers, [old, new], expected) in [
+        ("", ["sip:700@", "sip:700;npdi@"], ["+4021", "Gate"]),
+        ("", ["4021@127.0.0.1", "4021;phone-context=port@pbx;user=phone"], ["+4021", "Gate"]),
+        ("", ["sip:%2B4021@127.0.0.1", "tel:+4021"], ["+4021", "Gate"]),
+        ("", ["Gate", "\"S\u{f8}ren\""], ["+4021", "S\u{f8}ren"]),
+        (identity, ["Gate", "Anonymous"], ["2001", "Ana <4>"]),
+    ] {
+        peer.start_dialog();
+        let request = peer.format_request("INVITE", headers, "").replace(old, new);
+        let latin1: Vec<u8> = request.chars().map(|character| character as u8).collect();
+        peer.socket.send_to(&latin1, agent.get_address()).unwrap();
+        let incoming = agent.receive_call(TIMEOUT).unwrap();
+        assert_eq!(incoming.extension, "700");
+        assert_eq!([incoming.caller.number, incoming.caller.name], expected);
+    }
+}
+
+#[test]
 fn ends_a_call_without_rtp_unless_it_is_held_or_sends_rtcp() {
     let (agent, clock) = (start_agent(LOOPBACK_PEER), Clock::new());
     let mut peer = Peer::connect(&agent);
@@ -132,7 +173,7 @@ fn authenticates_a_peer_and_accepts_each_nonce_once() {
     let mut file = tempfile::NamedTempFile::new().unwrap();
     file.write_all(b"secret\n").unwrap();
     let agent = start_agent(&format!(
-        "peers = [{{ address = '127.0.0.1', username = 'pbx', password_file = {:?} }}]",
+        "peers = [{{ address = '127.0.0.0/8' }}, {{ address = '127.0.0.1', username = 'pbx', password_file = {:?} }}]",
         file.path()
     ));
     let mut peer = Peer::connect(&agent);
@@ -316,15 +357,23 @@ fn registers_while_it_takes_calls() {
         "Min-Expires: 300\r\n",
         "",
     );
-    wait_until(|| {
-        agent.get_status().registration_problem.is_some_and(|problem| problem.contains("423"))
-    });
+    wait_until(|| agent.get_status().pbx_problem.is_some_and(|problem| problem.contains("423")));
     pbx.send_response(&receive_register("300"), "200 OK", "", "");
     wait_until(|| agent.get_status().is_registered);
     agent.set_draining(true);
     pbx.send_response(&receive_register("0"), "200 OK", "", "");
     wait_until(|| !agent.get_status().is_registered);
-    assert_eq!(agent.get_status().registration_problem, None);
+    assert_eq!(agent.get_status().pbx_problem, None);
+}
+
+#[test]
+fn reports_a_trunk_that_does_not_respond() {
+    let (agent, pbx) = start_with_pbx("probe_interval_s = 1");
+    wait_until(|| agent.get_status().pbx_problem.is_some());
+    wait_until(|| {
+        pbx.send_response(&pbx.receive_request("OPTIONS"), "403 Forbidden", "", "");
+        agent.get_status().pbx_problem.is_none()
+    });
 }
 
 #[test]

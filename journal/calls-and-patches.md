@@ -42,7 +42,7 @@ A worker does not know who is on duty, so `call-dispatch` names no one.
 | Ring every dispatcher | A call has two parties, and its callee hears it before answering. That is a channel |
 | The control node logs up to 16 candidates, and the log takes the first who is free | Chosen. Presence is soft state, so it must not be read while an entry applies |
 
-The candidates would get the caller's emergency, are not muted, and have a headset online with a working microphone and earpiece. The site's own come first, and take turns.
+The candidates would get the caller's emergency, are not muted, and have a headset online with a working microphone and earpiece. One who answers an emergency comes last. The site's own come first, and take turns.
 The headset names the callee who last failed to answer, so a second press escapes an empty desk. It does not move on by itself: the callee may be listening without having answered.
 
 A call is a route, so it needs a majority. Without one it is refused in 3 s. The emergency, which needs none, is the way to reach a dispatcher then.

@@ -31,6 +31,7 @@ pub(crate) fn rank_dispatchers(
         (
             partner != Some(caller),
             partner.is_some(),
+            [user.id].into_iter().chain(user.device).any(|id| evidence.is_answering_emergency(id)),
             call.unanswered_user == Some(user.id.0),
             user.site != Some(site),
             user.site.is_some(),

@@ -31,6 +31,7 @@ pub enum Topic {
     Countdown,
     Link,
     LostMembers,
+    OwnEmergency,
     Emergency,
     EmergencyMicrophone,
     Enrolment,
@@ -141,6 +142,12 @@ impl Announcer {
             Notice::CallChanged(_) | Notice::CallEnded => (Topic::Caller, Content::State),
             Notice::MemberLeft { user, .. } => {
                 (Topic::Departure, format_event(Template::Left, user))
+            }
+            Notice::EmergencyAcknowledged { user, dispatcher }
+                if engine.get_routes().is_some_and(|view| *view.user.name == **user) =>
+            {
+                self.updates.insert(Topic::Emergency, Content::State);
+                (Topic::OwnEmergency, format_event(Template::OwnAcknowledged, dispatcher))
             }
             Notice::EmergencyAcknowledged { dispatcher, .. }
                 if !engine.has_alarm(Cue::Emergency) =>
@@ -327,6 +334,7 @@ impl State<'_> {
         if !patched.is_empty() {
             sentences.push(language.format_sentence(Template::PatchedWith, &patched));
         }
+        sentences.extend(describe_cue(Cue::Muted).filter(|_| view.user.muted));
         Some(sentences.join(" "))
     }
 }

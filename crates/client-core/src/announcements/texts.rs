@@ -42,6 +42,7 @@ pub(super) enum Template {
     Left,
     Emergency,
     Acknowledged,
+    OwnAcknowledged,
     CallFrom,
     Calling,
     TalkingTo,
@@ -73,6 +74,7 @@ impl Language {
             Template::Left => ["{} has left.", "{} har forladt kanalen."],
             Template::Emergency => ["Emergency from {}.", "Nødkald fra {}."],
             Template::Acknowledged => ["Emergency acknowledged by {}.", "Nødkald kvitteret af {}."],
+            Template::OwnAcknowledged => ["{} has your emergency.", "{} har dit nødkald."],
             Template::CallFrom => ["Call from {}.", "Opkald fra {}."],
             Template::Calling => ["Calling {}.", "Ringer til {}."],
             Template::TalkingTo => ["Talking to {}.", "Du taler med {}."],
@@ -132,7 +134,10 @@ impl Language {
 
     pub(super) fn describe_failure(self, is_call: bool) -> &'static str {
         self.select_text(match is_call {
-            true => ["The call failed.", "Opkaldet mislykkedes."],
+            true => [
+                "The call failed. In danger, use the emergency button.",
+                "Opkaldet mislykkedes. Ved fare, brug nødknappen.",
+            ],
             false => ["The badge was not accepted.", "Kortet blev ikke godkendt."],
         })
     }

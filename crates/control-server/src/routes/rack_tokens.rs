@@ -5,7 +5,7 @@ use quayvox_api::types::{
 };
 use quayvox_control::{EnrolmentToken, Rack, Redemption};
 use quayvox_protocol::transport::Identity;
-use quayvox_routing::{HeadsetId, UserId};
+use quayvox_routing::{HeadsetId, UserId, normalize_spacing};
 
 use super::credentials::*;
 use super::prelude::*;
@@ -54,7 +54,8 @@ pub(super) async fn enrol_device(
     let issuer = policy.select_issuer(placeholder);
     // A malformed request must not use the token.
     sign_request(server, issuer, &request.certificate_request, placeholder)?;
-    let label = request.label.as_deref().map(str::trim);
+    let label = request.label.as_deref().map(normalize_spacing);
+    let label = label.as_deref();
     let find_device = |state: &NodeState| {
         let device = state.snapshot.find_user(label?).cloned();
         device.filter(|device| device.headsets.contains(&headset))

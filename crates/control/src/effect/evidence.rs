@@ -97,6 +97,8 @@ pub(super) struct HeadsetEvidence {
     can_converse: bool,
     /// A pooled device that no longer acts as its holder.
     is_locked: bool,
+    /// Its talk button is on an emergency.
+    answers_emergency: bool,
 }
 
 /// What is known of a headset's sessions, from the least to the most certain sign of one.
@@ -190,6 +192,8 @@ impl Evidence {
         if is_heard {
             headset.relays.push(relay);
             (headset.is_absent, headset.may_be_running) = (false, true);
+            headset.answers_emergency =
+                report.device_details.is_some_and(|details| details.answered_sender.is_some());
             let faults = report.device_faults.unwrap_or_default();
             headset.is_locked = report.device_details.is_some_and(|details| details.is_locked);
             headset.can_converse =
@@ -312,6 +316,10 @@ impl Evidence {
         headsets.any(|headset| {
             headset.can_converse && self.classify_contact(headset) == Contact::Online
         })
+    }
+
+    pub(crate) fn is_answering_emergency(&self, user: UserId) -> bool {
+        self.iter_attached_headsets(user).any(|id| self.headsets[&(user, id)].answers_emergency)
     }
 
     pub(super) fn classify_contact(&self, headset: &HeadsetEvidence) -> Contact {

@@ -101,3 +101,17 @@ fn without_a_majority_the_call_is_refused_and_the_channel_keeps_working() {
     assert!(call_dispatch(&mut testbed, 0).unwrap_err().contains("control node"));
     assert_eq!(testbed.find_listeners(0), [1, 2, LOCAL, GLOBAL, REMOTE]);
 }
+
+#[test]
+fn a_dispatcher_who_answers_an_emergency_is_called_last() {
+    let mut testbed = start_testbed();
+    testbed.clients[2].engine.raise_emergency(testbed.now);
+    testbed.advance_millis(500);
+    testbed.clients[LOCAL]
+        .engine
+        .answer_emergency(testbed.now, quayvox_routing::UserId(3))
+        .unwrap();
+    testbed.advance_millis(2000);
+    assert_eq!(call_dispatch(&mut testbed, 0), Ok(GLOBAL));
+    assert_eq!(call_dispatch(&mut testbed, 1), Ok(LOCAL));
+}

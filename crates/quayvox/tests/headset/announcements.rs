@@ -43,6 +43,10 @@ fn says_its_channel_and_who_calls_is_lost_or_needs_help_even_with_no_control_nod
     wait_until("the words play", || {
         anna.get_samples().iter().filter(|sample| sample.abs() > 0.05).count() > 10_000
     });
+    run_ctl(&cluster, "mute Anna --wait");
+    anna.send_command("say-channel");
+    wait_for_words(&mut anna, "Channel Yard. You are muted.");
+    run_ctl(&cluster, "unmute Anna --wait");
 
     wait_until("the control node knows that Ben is online", || {
         run_ctl(&cluster, "user show Ben")["online"] == true
@@ -60,14 +64,18 @@ fn says_its_channel_and_who_calls_is_lost_or_needs_help_even_with_no_control_nod
 
     cluster.kill_node("control-0");
     anna.send_command("call-dispatch");
-    wait_for_words(&mut anna, "The call failed.");
+    wait_for_words(&mut anna, "The call failed. In danger, use the emergency button.");
     for channel in ["Yard", "Crane"] {
         anna.send_command(&format!("channel {channel}"));
         wait_for_words(&mut anna, &format!("Channel {channel}."));
     }
     anna.send_command("emergency");
     wait_for_words(&mut ben, "Nødkald fra Anna.");
-    ben.send_command("acknowledge-emergency");
+    ben.send_command("emergency");
+    wait_for_words(&mut anna, "Emergency from Ben.");
+    ben.send_command("acknowledge-emergency Anna");
+    wait_for_words(&mut anna, "Ben has your emergency.");
+    ben.send_command("acknowledge-emergency Ben");
     wait_for_words(&mut anna, "Emergency acknowledged by Ben.");
     ben.send_command("start-drill");
     wait_for_words(&mut anna, "Drill.");

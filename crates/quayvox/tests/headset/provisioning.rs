@@ -139,9 +139,10 @@ fn a_rack_token_enrols_its_count_of_devices_and_takes_over_none() {
     );
     let rack = json!({"site": "site-0", "remaining_count": 1});
     assert_eq!(run_ctl(&cluster, "enrolment list")[0]["rack"], rack);
-    expect_success(enrol_device(&token, "A3"));
+    expect_success(enrol_device(&token, "A3  b"));
     assert_error(enrol_device(&token, "A4"), "already been used");
     let device = &run_ctl(&cluster, "device list --search A3")[0];
+    assert_eq!(device["label"], "A3 b");
     assert_eq!((&device["site"], &device["enrolled"]), (&json!("site-0"), &json!(true)));
 
     let token = create_token("--count 9");

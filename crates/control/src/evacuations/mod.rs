@@ -60,6 +60,8 @@ pub struct EvacuationRecorder {
     /// The callers' orders, each with its deadline.
     orders: Vec<(LocalTime, EvacuationUpdate)>,
     message_sender: MessageSender,
+    /// For each active evacuation, when to search for unlisted headsets again.
+    search_times: BTreeMap<EvacuationId, LocalTime>,
     next_batch_at: LocalTime,
     was_ready: bool,
     pending_request: Option<RequestId>,
@@ -75,6 +77,7 @@ impl EvacuationRecorder {
             unlogged: BTreeMap::new(),
             orders: Vec::new(),
             message_sender: MessageSender::default(),
+            search_times: BTreeMap::new(),
             next_batch_at: LocalTime::default(),
             was_ready: false,
             pending_request: None,
@@ -189,16 +192,26 @@ impl EvacuationRecorder {
             control.broadcast_to_relays(message);
         }
         self.orders.retain(|(deadline, _)| now < *deadline);
-        if now < self.next_batch_at || self.pending_request.is_some() {
-            return;
+        // A new evacuation's first status must not be empty.
+        let known = self.known.clone();
+        let mut due_times = BTreeMap::new();
+        for record in known.iter_active() {
+            let id = record.evacuation.id;
+            let due_at = self.search_times.get(&id).copied().filter(|due_at| now < *due_at);
+            if due_at.is_none() {
+                let entries = expected_headsets::collect_unlisted(
+                    control,
+                    (now, time_ms),
+                    record,
+                    &find_bssid,
+                );
+                self.merge_entries(control, now, id, entries.into_iter());
+            }
+            due_times.insert(id, due_at.unwrap_or(now + BATCH_INTERVAL));
         }
-        self.next_batch_at = now + BATCH_INTERVAL;
-        for record in self.known.clone().iter_active() {
-            let entries =
-                expected_headsets::collect_unlisted(control, (now, time_ms), record, &find_bssid);
-            self.merge_entries(control, now, record.evacuation.id, entries.into_iter());
-        }
-        if control.is_ready() {
+        self.search_times = due_times;
+        if self.next_batch_at <= now && self.pending_request.is_none() && control.is_ready() {
+            self.next_batch_at = now + BATCH_INTERVAL;
             self.commit_batch(control, now, time_ms);
         }
     }

@@ -350,6 +350,9 @@ impl State {
 
     /// Checks the size limits for `applied`, and updates the enrolment records.
     pub(super) fn admit_change(&mut self, request: &Request, applied: &Applied) -> EditResult {
+        if applied.affected.topology {
+            self.evacuations.check_sites(&self.snapshot.topology, &applied.snapshot.topology)?;
+        }
         self.usage
             .admit_change(&self.snapshot, applied)
             .map_err(|error| RejectionKind::Invalid.with_message(error))?;

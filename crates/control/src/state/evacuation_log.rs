@@ -11,6 +11,8 @@ use quayvox_protocol::evacuation::{
 use quayvox_routing::{Profile, SiteId, Snapshot, Topology, UserId, UserKind};
 
 use super::alert_log::AlertEvent;
+use super::validation::reject_as_invalid;
+use crate::Rejection;
 
 /// Each site keeps this many ended evacuations, as a relay does.
 const RETAINED_ENDED_COUNT: usize = 16;
@@ -210,6 +212,16 @@ impl EvacuationLog {
             self.0.remove(id);
         }
         events
+    }
+
+    /// Rejects the removal of a site with an active evacuation, which nobody could end afterwards.
+    pub(super) fn check_sites(&self, before: &Topology, after: &Topology) -> Result<(), Rejection> {
+        let sites = self.iter_active().map(|record| record.evacuation.get_site());
+        let mut removed = sites.filter(|site| !after.sites.contains_key(site));
+        removed.find_map(|site| before.sites.get(&site)).map_or(Ok(()), |site| {
+            let message = format!("site {:?} has an active evacuation; end it first", site.name);
+            Err(reject_as_invalid(message))
+        })
     }
 
     /// Adds the ended evacuations of `backup` whose site has the same id in `topology`. An active one

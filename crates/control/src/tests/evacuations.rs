@@ -5,8 +5,8 @@ use quayvox_protocol::distribution::*;
 use quayvox_protocol::evacuation::*;
 use quayvox_protocol::signing::{Signer, SimulatedKeyring};
 use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::operation::AddHeadset;
-use quayvox_routing::{NodeId, Role, UserId};
+use quayvox_routing::operation::{AddHeadset, RemoveSite};
+use quayvox_routing::{Change, NodeId, Role, UserId};
 
 use super::cluster::*;
 use super::distribution::take_messages;
@@ -298,4 +298,17 @@ fn the_log_keeps_16_ended_evacuations_and_refuses_an_older_start() {
     assert_eq!(state.evacuations.iter_records().count(), 16);
     assert_eq!(state.evacuations.iter_active().count(), 0);
     assert_eq!(state.administration_log.iter().count(), 40);
+}
+
+#[test]
+fn a_site_is_removed_only_after_its_all_clear() {
+    let mut state = State::new(&build_snapshot(1), "secret");
+    let site = state.snapshot.topology.find_site("south").unwrap().id.0;
+    let start = sign_start(EvacuationId { site, nonce: 1 }, Signer::Authority);
+    let removal = Change::from_iter([RemoveSite { site: "south".into() }]);
+    state.apply_request(&build_record_request("a", start.clone())).unwrap();
+    let rejection = state.apply_request(&Request::new("b", &removal)).unwrap_err();
+    assert_eq!(rejection.message, "site \"south\" has an active evacuation; end it first");
+    state.apply_request(&build_record_request("c", sign_end(&start))).unwrap();
+    state.apply_request(&Request::new("d", &removal)).unwrap();
 }

@@ -29,8 +29,9 @@ def run_test(cluster, _):
     silent.kill_process()
     require(lambda: cluster.get_json("status")["online_user_count"] == 5, "two are offline")
 
-    if not cluster.get_json("evacuation", "start", "north", "--drill")["active"]:
-        return "the start's answer is not active"
+    status = cluster.get_json("evacuation", "start", "north", "--drill")
+    if not status["active"] or len(status["unconfirmed"]) != 6:
+        return f"the start's answer is {status}"
     for headset in [anna, visitor, vacant, held]:
         headset.require_event("evacuation_started")
     held.run_command("position -33.9 18.4")

@@ -44,7 +44,7 @@ voice-module:
 
 # These tests need most libraries, but not the voice module, so they build beside it.
 libraries:
-	$(CARGO_TEST) --quiet --no-run --test engine --test gateway --test parsers
+	$(CARGO_TEST) --quiet --no-run --test engine --test parsers
 
 test-build: voice-module libraries
 	$(CARGO_TEST) --quiet --no-run

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use quayvox_routing::operation::{AddNode, AddUser, SetNodeRoom, UpdateNode, UpdateSite};
+use quayvox_routing::operation::{AddNode, AddUser, SetNodeRoom, SizeSite, UpdateNode, UpdateSite};
 use quayvox_routing::*;
 
 const NORTH: SiteId = SiteId(0);
@@ -54,6 +54,18 @@ fn the_active_relay_count_follows_the_users_unless_it_is_set() {
             apply_operations(&snapshot, [UpdateSite { site: "north".into(), active_relays }]);
         assert_eq!(count_active_relays(&snapshot), [expected_count, 3]);
     }
+}
+
+#[test]
+fn a_measured_count_replaces_the_estimate_from_users_but_not_a_set_one() {
+    let size_north = |relay_count| [SizeSite { site: "north".into(), relay_count }];
+    let set_north = |active_relays| [UpdateSite { site: "north".into(), active_relays }];
+    let snapshot = apply_operations(&build_snapshot(), size_north(6));
+    assert_eq!(count_active_relays(&snapshot), [6, 3]);
+    let snapshot = apply_operations(&apply_operations(&snapshot, set_north(4)), size_north(5));
+    assert_eq!(count_active_relays(&snapshot), [4, 3]);
+    let snapshot = Snapshot::decode(&apply_operations(&snapshot, set_north(0)).encode()).unwrap();
+    assert_eq!(count_active_relays(&apply_operations(&snapshot, set_north(0))), [5, 3]);
 }
 
 #[test]

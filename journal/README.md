@@ -140,6 +140,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Recording and checking 100 million pairs](harness-history.md)
 - [Checking talker and delay from decoded audio](harness-tones.md)
 - [Running thousands of real headsets on a few threads](load-generator.md)
+- [The main job at full size](full-size-run.md)
 - [What 1,000 real relays showed that the simulator did not](scale-on-real-processes.md)
 - [A fair network path for the benchmark](relay-benchmark.md)
 - [Independent check of the promises](independent-check.md)

@@ -83,3 +83,16 @@ One run each, on unselected machines of 8 vCPUs; all were valid:
 | With batches, development profile | The same | 23.2 | 0.75 | 99.994 | 31 |
 
 That is 0.42 of the release, where the target is 0.25. The 120 active relays now take 16 cores: each serves 42 headsets, and wakes 1,300 times a second.
+
+## Sizing by load
+
+Enrolled users gave a site of 21,000 all of its eight relays, at 17 µs a pair against 12 with three. They gave a site of 2,400 who hear much speech three, which saturated beside four idle spares (`growing-load`: 34% on time).
+
+Each relay now reports its workers' busy time over 5 s, and the leader commits the number that would keep them under 80% after the loss of a room. The objections above are answered by its asymmetry: it rises at once,
+and falls only to the greatest need of a whole day, so it neither sizes for the last shift nor adds more than a few versions. Every control node observes, so a new leader continues; a restarted one starts a new day.
+The estimate from users remains for a site that has had no such change, because a cold start cannot wait for a measurement.
+
+- The forwarder's own utilization was no use: while one thread runs all workers, each is charged the thread's whole time.
+- Counting only the relays that report would have activated many spares at each start of a control node, and at each crash, beside the failover's own signalling. A silent relay counts like the smallest.
+- The first real run activated nothing. The operation's tag was missing from the decoder's list, and the unit tests applied it without encoding it.
+- Headsets move 10 to 40 s after the change, so the count then waits 30 s.

@@ -49,9 +49,9 @@ The other runs of `ten-times`:
 
 ## What was tried
 
-**Keeping the vCPUs from halting** with an idle-priority loop on half of the machines halved their reported steal time, and left their late timers as they were (median 21% against 20%). The hosts are oversubscribed; the wake-up is not the cost.
+**Keeping the vCPUs from halting** with an idle-priority loop on half of the machines halved their reported steal time, and left their late timers as they were (a median of 20% in both halves). The hosts are oversubscribed; the wake-up is not the cost.
 
-**Choosing machines** helps once, but steal time moves within minutes. Of the 20 best in one test, half had over 5% in the next run.
+**Choosing machines** helps once, but steal time moves within minutes. Of the 20 best in one test, seven had over 5% in the next run.
 
 **The member table.** In the first pool, a quarter of the coordinator's samples were in `refresh_channel` and its lookups. Each flap of a peer or a member refreshed the all-call, and looked up 5,000 users and their presence in cold memory,
 so a slow host made a relay slower. Each tracked channel now keeps those fields in one array, which presence updates in place. The function has left the profile. Beside 0.2.1 on the same machines the coordinator went
@@ -63,9 +63,9 @@ At 500 headsets on a machine, most of that kernel time is the threads' own sleep
 ## What stands in the way
 
 - **Relay CPU at 0.6 of 0.2.1.** The forwarder is 71% of it, and over half of that is the kernel delivering to headsets on loopback, where AF_XDP does not apply. A relay here sends a few datagrams at each wake-up.
-- **The coordinator and disk at a third.** They are at 0.94. The profile is flat: `malloc` and `free` 12%, copying and dropping tree nodes 10%, tree lookups 7%, interrupts and sleeps 12%, the sweep of duties 5%, the signature 4%.
+- **The coordinator and disk at a third.** They are at 0.94. The profile is flat: `malloc` and `free` 11%, copying and dropping tree nodes 9%, tree lookups 7%, interrupts and sleeps 12%, the sweep of duties 5%, the signature 4%.
   Each relay applies, hashes and verifies all 222 moves a second, because it must pass on and restore only verified routes.
-- **24 machines.** The load test and the relays need 120 cores of 192, unevenly and with no tolerance for a pause of 5 ms. 46 were already worse than 52.
+- **24 machines.** The load test and the relays need 120 cores of 192, unevenly and with no tolerance for a pause of 5 ms. It was not tried: 46 machines were 5% late.
 
 ## One site of 12,000
 

@@ -86,7 +86,7 @@ That is 0.42 of the release, where the target is 0.25. The 120 active relays now
 
 ## Sizing by load
 
-Enrolled users gave a site of 21,000 all of its eight relays, at 17 µs a pair against 12 with three. They gave a site of 2,400 who hear much speech three, which saturated beside four idle spares (`growing-load`: 34% on time).
+Enrolled users gave a site of 21,000 all of its eight relays, at 17 µs a pair against 12 with three. They gave a site of 2,400 who hear much speech three, which saturated beside four idle spares (`growing-load`, in an invalid run on seven machines: 34% on time).
 
 Each relay now reports its workers' busy time over 5 s, and the leader commits the number that would keep them under 80% after the loss of a room. The objections above are answered by its asymmetry: it rises at once,
 and falls only to the greatest need of a whole day, so it neither sizes for the last shift nor adds more than a few versions. Every control node observes, so a new leader continues; a restarted one starts a new day.

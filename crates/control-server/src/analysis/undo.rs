@@ -134,6 +134,7 @@ pub fn find_undo_conflict(
 ) -> Option<String> {
     let suspect = inverse.iter().find_map(|operation| match operation {
         Operation::UpdateChannel(update) => Some(format!("channel {:?}", update.channel)),
+        Operation::AllowPages(allowance) => Some(format!("channel {:?}", allowance.channel)),
         Operation::RemoveChannel(removal) => Some(format!("channel {:?}", removal.channel)),
         Operation::RemoveUser(removal) => {
             let user = state.snapshot.find_user(&removal.user)?;
@@ -304,9 +305,12 @@ impl UndoneChange {
                     update.safety_critical.is_some(),
                     update.recorded.is_some(),
                     false,
+                    false,
                 ];
                 has_common_change([compare_channels(old, new), is_set])
             }
+            Operation::AllowPages(allowance) => find_channel(&allowance.channel)
+                .map(|(old, new)| old.allows_pages != new.allows_pages)?,
             Operation::AddPatch(patch) => {
                 let channels =
                     Vec::from_iter(patch.channels.iter().filter_map(|name| find_channel(name)));
@@ -371,7 +375,7 @@ impl UndoneChange {
 }
 
 /// Returns whether each independent setting differs.
-fn compare_channels(left: &Channel, right: &Channel) -> [bool; 6] {
+fn compare_channels(left: &Channel, right: &Channel) -> [bool; 7] {
     let [left_patch, right_patch] =
         [left, right].map(|side| side.patches.iter().map(|link| link.channel));
     [
@@ -381,6 +385,7 @@ fn compare_channels(left: &Channel, right: &Channel) -> [bool; 6] {
         left.safety_critical != right.safety_critical,
         left.recorded != right.recorded,
         left_patch.ne(right_patch),
+        left.allows_pages != right.allows_pages,
     ]
 }
 

@@ -228,7 +228,7 @@ fn check_channel_edits(state: &State, change: &Change, base_version: u64) -> Res
     let mut edits = BTreeMap::<String, (Entity, ChannelUse)>::new();
     for operation in &change.operations {
         let usage = match operation {
-            Operation::UpdateChannel(_) => ChannelUse::Update,
+            Operation::UpdateChannel(_) | Operation::AllowPages(_) => ChannelUse::Update,
             Operation::RemoveChannel(_) => ChannelUse::Removal,
             _ => ChannelUse::Reference,
         };

@@ -119,6 +119,14 @@ fn only_an_admin_allows_pages_on_a_safety_critical_channel() {
     assert_eq!(cluster.run_line("explain Anna Bo")["routed"], true);
     cluster.run_line(&format!("undo {version}"));
     assert_eq!(cluster.run_line("channel show Lift")["allows_pages"], false);
+
+    // Neither an undo nor a stale edit overrides another admin's later decision.
+    cluster.run_line(line);
+    let forbid = "channel update Lift --allow-pages false";
+    let version = cluster.run_line(forbid)["version"].take();
+    cluster.run_line(forbid);
+    cluster.expect_failure(&format!("undo {version}"), 1, "was changed");
+    cluster.expect_failure(&format!("{line} --base-version {version}"), 1, "was changed");
 }
 
 #[test]

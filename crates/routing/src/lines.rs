@@ -198,15 +198,30 @@ impl Radio {
 }
 
 /// Accepts what a SIP address can hold without escapes, apart from `#`.
-pub fn validate_telephone_number(field: &str, number: &str) -> Result<(), String> {
+fn validate_extension(number: &str) -> Result<(), String> {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"+*#-_.".contains(&byte);
     if (1..=MAX_CALLER_LENGTH).contains(&number.len()) && number.bytes().all(is_allowed) {
         return Ok(());
     }
     Err(format!(
-        "{field} must have 1 to {MAX_CALLER_LENGTH} digits, letters or characters of \"+*#-_.\", and no space, got {:?}",
+        "extension must have 1 to {MAX_CALLER_LENGTH} digits, letters or characters of \"+*#-_.\", and no space, got {:?}",
         String::from_iter(number.chars().take(MAX_NAME_LENGTH))
     ))
+}
+
+/// Returns a number to dial without the separators with which people write it.
+pub fn normalize_dialled_number(field: &str, text: &str) -> Result<String, String> {
+    let number = text
+        .replace(|character: char| character.is_whitespace() || "()-./".contains(character), "");
+    let digits = number.strip_prefix('+').unwrap_or(&number);
+    let is_key = |byte: u8| byte.is_ascii_digit() || b"*#".contains(&byte);
+    if digits.is_empty() || number.len() > MAX_CALLER_LENGTH || !digits.bytes().all(is_key) {
+        return Err(format!(
+            "{field} must have 1 to {MAX_CALLER_LENGTH} digits, '*' or '#', after an optional '+', got {:?}",
+            String::from_iter(text.chars().take(MAX_NAME_LENGTH))
+        ));
+    }
+    Ok(number)
 }
 
 /// Returns a caller's name or number as one short line that no page, terminal or name lookup interprets.
@@ -228,10 +243,9 @@ impl Line {
                 "name must have at most {MAX_LINE_NAME_LENGTH} characters, got {length}"
             ));
         }
-        for (field, number) in
-            [("extension", &self.extension), ("emergency_number", &self.emergency_number)]
-        {
-            number.iter().try_for_each(|number| validate_telephone_number(field, number))?;
+        self.extension.as_deref().map(validate_extension).transpose()?;
+        if let Some(number) = &self.emergency_number {
+            normalize_dialled_number("emergency_number", number)?;
         }
         if self.target.channel.is_some() == self.target.user.is_some() {
             return Err("a line leads to either a channel or a user".into());

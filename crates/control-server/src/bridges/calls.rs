@@ -92,7 +92,7 @@ pub fn derive_dial(
     target: Option<LineTarget>,
     is_permitted: impl Fn(&User) -> bool,
 ) -> Result<Vec<Operation>, String> {
-    validate_telephone_number("number", &call.number)?;
+    let number = normalize_dialled_number("number", &call.number)?;
     let snapshot = &state.snapshot;
     let reports = Vec::from_iter(
         snapshot
@@ -129,6 +129,7 @@ pub fn derive_dial(
         id: rand::random(),
         bridge: bridge.id.0,
         bridge_run: report.lease.run,
+        number,
         is_outgoing: true,
         target,
         ..call

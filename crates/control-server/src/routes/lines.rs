@@ -81,8 +81,7 @@ async fn dial_number(
         let target = resolve_target(&state.snapshot, &request.channel, &request.user)?;
         request.user.iter().try_for_each(|user| caller.authorize_user(&state.snapshot, user))?;
         let is_permitted = |user: &User| caller.authorize_user(&state.snapshot, &user.name).is_ok();
-        let number = request.number.replace([' ', '(', ')'], "");
-        let call = LineCall { number, ..LineCall::default() };
+        let call = LineCall { number: request.number.clone(), ..LineCall::default() };
         derive_dial(state, call, request.line.as_deref(), target, is_permitted)
             .map_err(HttpError::invalid)
     })

@@ -211,3 +211,16 @@ fn a_radio_transmits_only_the_radios_that_are_alone_on_another_named_network() {
         }
     }
 }
+
+#[test]
+fn a_dialled_number_may_have_separators_but_no_letters() {
+    for (text, expected) in [
+        ("+31 (10) 252-10.10", Some("+31102521010")),
+        ("*21#", Some("*21#")),
+        ("2001@other.example", None),
+        ("1+1", None),
+        ("+ -", None),
+    ] {
+        assert_eq!(normalize_dialled_number("number", text).ok().as_deref(), expected, "{text}");
+    }
+}

@@ -45,6 +45,8 @@ struct Bridge {
     topology: Arc<Topology>,
     is_fetching_credentials: bool,
     is_stopping: bool,
+    /// A control node has refused this bridge, and none has answered since.
+    is_refused: bool,
     stored_informed_count: usize,
     reported_at: Option<LocalTime>,
     answered_at: Option<LocalTime>,
@@ -97,6 +99,7 @@ pub fn run_bridge(config: &NodeConfig) -> anyhow::Result<()> {
         topology: topology.clone(),
         is_fetching_credentials: false,
         is_stopping: false,
+        is_refused: false,
         stored_informed_count: 0,
         reported_at: None,
         answered_at: None,
@@ -170,7 +173,7 @@ impl Bridge {
         while let Ok(answer) = self.control.answers.try_recv() {
             match answer {
                 Answer::Update { node, sequence, sent_digest, update } => {
-                    self.answered_at = Some(self.lines.clock.now());
+                    (self.answered_at, self.is_refused) = (Some(self.lines.clock.now()), false);
                     let digest = self.lines.lock_state().directory.digest;
                     let node_digest =
                         update.directory.as_ref().map_or(sent_digest, |new| new.digest);
@@ -192,6 +195,7 @@ impl Bridge {
                     self.save_lines();
                 }
                 Answer::Rejection(message) => {
+                    self.is_refused = true;
                     self.log_warning(format!("a control node refuses this bridge: {message}"))
                 }
             }
@@ -245,9 +249,12 @@ impl Bridge {
     fn send_reports(&mut self) -> BridgeReport {
         let (now, id) = (self.lines.clock.now(), self.lines.node);
         self.reported_at = Some(now);
+        // A removed bridge is never told so in a directory.
+        let is_removed = self.is_refused && !self.has_control_connection(now);
         let Diskless(peers) = &mut self.peers;
-        let is_draining =
-            self.is_stopping || self.topology.nodes.get(&id).is_none_or(|node| node.draining);
+        let is_draining = self.is_stopping
+            || is_removed
+            || self.topology.nodes.get(&id).is_none_or(|node| node.draining);
         let mut state = self.lines.lock_state();
         state.is_draining = is_draining;
         state.peer_slots =

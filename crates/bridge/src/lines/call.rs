@@ -15,7 +15,7 @@ use super::{Lines, SlotHeadset};
 
 /// A call that cannot hear or talk for this long from its start ends.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// One that loses every relay for this long ends too, so that the caller does not talk to nobody.
+/// One that loses every relay, or its channel, for this long ends too, so that the caller does not talk to nobody.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// An incoming call waits this long for the routes to name its caller, which needs a majority.
 const NAMING_TIMEOUT: Duration = Duration::from_millis(400);
@@ -191,7 +191,10 @@ impl LineHeadset {
         let is_taken = recorded.is_some() && !is_recorded;
         // Until the routes have an outgoing call, the slot may be in another channel.
         self.owns_slot = is_recorded || slot.is_some() && !is_taken && !self.call.is_outgoing;
-        let is_up = self.owns_slot && engine.is_link_up(now);
+        let has_channel = engine.get_view().is_some_and(|view| !view.channels.is_empty());
+        let is_up = self.owns_slot
+            && engine.is_link_up(now)
+            && (has_channel || self.call.target.user.is_some());
         let state = match (self.call.target.user, self.private_call, self.state) {
             (None, _, LineState::Connecting) => {
                 let is_ready = is_up && now - self.started_at > NAMING_TIMEOUT

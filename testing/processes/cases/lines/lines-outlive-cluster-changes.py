@@ -80,6 +80,8 @@ def run_test(cluster, _):
     cluster.run_ctl("node", "remove", second.name, "--confirm")
     if not bo.wait_for_event("CALL_CLOSED"):
         return "a removed bridge keeps its call"
+    if not wait_until(lambda: second.get_monitoring("/readyz")[0] == 503):
+        return "a removed bridge stays ready"
 
 
 run_scenario(run_test)

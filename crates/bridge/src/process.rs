@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use quayvox_api::types::{BridgeReport, LineDirectory};
+use quayvox_api::types::{BridgeReport, BridgeUpdate, LineDirectory};
 use quayvox_node::monitoring::spawn_monitoring_server;
 use quayvox_node::process::{raise_file_limit, register_shutdown_flag};
 use quayvox_node::udp::bind_server_socket;
@@ -30,6 +30,8 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(20);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
 /// With no answer from a control node, it looks for new addresses of theirs at this interval.
 const TOPOLOGY_POLL_INTERVAL: Duration = Duration::from_secs(10);
+/// If a majority has only older routes for this long, the cluster has lost the newer ones.
+const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(10);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Bridge {
@@ -50,6 +52,8 @@ struct Bridge {
     stored_informed_count: usize,
     reported_at: Option<LocalTime>,
     answered_at: Option<LocalTime>,
+    /// Since then, each control node with a majority has answered with a lower revision than `revision`.
+    ahead_since: Option<LocalTime>,
     last_warning: String,
 }
 
@@ -103,6 +107,7 @@ pub fn run_bridge(config: &NodeConfig) -> anyhow::Result<()> {
         stored_informed_count: 0,
         reported_at: None,
         answered_at: None,
+        ahead_since: None,
         last_warning: String::new(),
     };
     lines.add_credentials(stored.credentials);
@@ -174,6 +179,7 @@ impl Bridge {
             match answer {
                 Answer::Update { node, sequence, sent_digest, update } => {
                     (self.answered_at, self.is_refused) = (Some(self.lines.clock.now()), false);
+                    self.detect_rollback(&update);
                     let digest = self.lines.lock_state().directory.digest;
                     let node_digest =
                         update.directory.as_ref().map_or(sent_digest, |new| new.digest);
@@ -198,6 +204,20 @@ impl Bridge {
                     self.is_refused = true;
                     self.log_warning(format!("a control node refuses this bridge: {message}"))
                 }
+            }
+        }
+    }
+
+    /// After a rollback, forgets the lost revision, so that `update` applies.
+    fn detect_rollback(&mut self, update: &BridgeUpdate) {
+        let now = self.lines.clock.now();
+        if update.revision >= self.revision {
+            self.ahead_since = None;
+        } else if update.is_ready && now - *self.ahead_since.get_or_insert(now) > ROLLBACK_TIMEOUT {
+            tracing::warn!(lost = %self.revision, adopted = %update.revision, "the routes have rolled back");
+            (self.revision, self.ahead_since) = (update.revision, None);
+            if let Some(directory) = &update.directory {
+                self.topology = directory.topology.clone();
             }
         }
     }

@@ -138,6 +138,8 @@ pub struct BridgeReport {
 pub struct BridgeUpdate {
     /// The radio lines for which the bridge has this node's vote.
     pub votes: BTreeSet<UserId>,
+    /// The node is part of a majority.
+    pub is_ready: bool,
     pub revision: Revision,
     /// Absent if the bridge holds it already.
     pub directory: Option<LineDirectory>,

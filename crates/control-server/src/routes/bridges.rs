@@ -53,6 +53,7 @@ async fn report_bridge(
     let is_outdated = report.directory_digest != compute_directory_digest(&state.snapshot);
     Ok(Json(BridgeUpdate {
         votes: state.bridges.record_report(bridge, report),
+        is_ready: state.accepts_requests,
         revision: state.snapshot.revision,
         directory: is_outdated.then(|| build_directory(&state.snapshot)),
     }))

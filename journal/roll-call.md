@@ -37,7 +37,8 @@ for long, but each worker who leaves without a power-off is listed for as long. 
 
 A control node learns of a silence 1.2 s late. The first version used that time, and so showed a dead headset as seen after the evacuation's start. It now subtracts the timeout, and the relay's exact time wins the merge.
 
-Rows hold names, since a user can be removed and a restore reassigns ids. A mark is one more row, so it travels and merges as a confirmation does. The cost is that it cannot be undone.
+Rows hold names, since a user can be removed and a restore reassigns ids. A mark is one more row, so it travels and merges as a confirmation does. At first it could not be undone, so one wrong click
+took a missing person off the search. A withdrawal is now a further row with the next serial, which needed no change to the relays.
 A restore keeps the running evacuations, and takes only ended ones from its backup: an active one there may have ended since, and relays offer it again if it has not.
 
 ## Size

@@ -81,6 +81,10 @@ def test_dispatcher_runs_a_drill_from_start_to_export(site):
     expect(roll_call).to_contain_text("Marked safe: 1")
     expect(rows).to_have_count(1)
     roll_call.get_by_label("Show").select_option("Everyone")
+    console.click_button("Undo mark")
+    expect(roll_call).to_contain_text("Not reached: 1")
+    cluster.run_ctl("evacuation", "mark-safe", "site-0", "=Lost")
+    expect(roll_call).to_contain_text("Marked safe: 1")
     roll_call.get_by_role("searchbox").fill("baek")
     expect(rows).to_contain_text(["Anna BækConfirmed"])
 

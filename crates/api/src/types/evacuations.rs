@@ -141,6 +141,9 @@ pub struct SafeMarks {
     /// `RollCallEntry::user` of further entries.
     #[serde(default)]
     pub users: Vec<UserId>,
+    /// Withdraws their marks instead. A wearer's own confirmation stays.
+    #[serde(default)]
+    pub undo: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]

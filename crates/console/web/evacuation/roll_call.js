@@ -127,14 +127,18 @@ export function createRollCallPanel(site, getRollCall, signal) {
   let selectedPlace = "";
   /** @param {Entry} entry */
   function showMarkDialog({ user, name }) {
-    const [id, text] = [
-      getRollCall().evacuation?.id,
-      "Do this only if somebody has seen them. It cannot be undone.",
-    ];
+    const [id, text] = [getRollCall().evacuation?.id, "Do this only if somebody has seen them."];
     return showDialog(`Mark ${name} as safe`, [createElement("p", {}, text)], "Mark as safe", () =>
       sendOrder("mark-safe", { site, id, users: [user] }),
     );
   }
+  /** @type {(entry: Entry) => HTMLElement} */
+  const createMarkButton = (entry) =>
+    isSafe(entry)
+      ? createButton("Undo mark", () =>
+          sendOrder("mark-safe", { site, id: getRollCall().evacuation?.id, users: [entry.user], undo: true }),
+        )
+      : createButton("Mark safe", () => showMarkDialog(entry));
   const table = new LiveTable(
     ["Name", "State", "Last seen", "Place", ""],
     (/** @type {Entry} */ entry) => entry.user,
@@ -143,7 +147,7 @@ export function createRollCallPanel(site, getRollCall, signal) {
       createBadge(describeState(entry), STATES[entry.state][1]),
       describeLastContact(entry),
       describeLocation(entry),
-      !isSafe(entry) && canChangeSite(site) && createButton("Mark safe", () => showMarkDialog(entry)),
+      canChangeSite(site) && entry.state !== "confirmed" && createMarkButton(entry),
     ],
     "Nobody matches.",
   );

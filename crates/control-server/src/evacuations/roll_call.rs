@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, HashSet};
 
 use quayvox_api::types::{Evacuation, EvacuationStatus, Position, RollCallEntry, RollCallState};
-use quayvox_control::{EvacuationRecord, RollCallRow};
+use quayvox_control::{EvacuationRecord, Mark, RollCallRow};
 use quayvox_protocol::access::format_bssid;
-use quayvox_protocol::evacuation::{EvacuationId, RollCallProgress};
+use quayvox_protocol::evacuation::{EvacuationId, RollCallEntry as StoredEntry, RollCallProgress};
 use quayvox_routing::{HeadsetId, Role, SiteId, UserId, UserKind, fold_name};
 
 use crate::analysis::to_timestamp;
@@ -56,6 +56,11 @@ impl<'a> Incident<'a> {
         self.0[0].evacuation.is_drill
     }
 
+    pub fn find_latest_mark(&self, user: UserId) -> Option<Mark> {
+        let marks = self.0.iter().filter_map(|record| record.find_latest_mark(user));
+        marks.max_by_key(|mark| mark.serial)
+    }
+
     pub fn describe(&self, state: &NodeState) -> Evacuation {
         let evacuation = &self.0[0].evacuation;
         Evacuation {
@@ -84,9 +89,14 @@ impl<'a> Incident<'a> {
 
     /// `rows` are those of one user.
     fn build_entry(&self, state: &NodeState, rows: &[&RollCallRow]) -> RollCallEntry {
-        let mut merged = rows[0].entry.clone();
-        rows[1..].iter().for_each(|row| _ = merged.merge_entry(&row.entry));
-        let (id, site) = (UserId(merged.user), SiteId(self.get_id().site));
+        let (id, site) = (UserId(rows[0].entry.user), SiteId(self.get_id().site));
+        let valid_mark = self.find_latest_mark(id).filter(|mark| mark.is_safe());
+        let mut merged = StoredEntry { user: id.0, ..StoredEntry::default() };
+        for RollCallRow { entry, .. } in rows {
+            if Mark::from_entry(entry).is_none_or(|mark| Some(mark) == valid_mark) {
+                merged.merge_entry(entry);
+            }
+        }
         // Later, a restore may have given the id to somebody else.
         let user = state.snapshot.users.get(&id).filter(|_| self.is_active());
         let live_rows = rows.iter().filter(|row| self.is_active() && row.entry.subject != 0);

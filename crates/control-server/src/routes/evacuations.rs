@@ -7,8 +7,8 @@ use axum::Extension;
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use quayvox_api::types::*;
-use quayvox_control::EvacuationRequest;
-use quayvox_protocol::evacuation::{EvacuationId, RollCallProgress};
+use quayvox_control::{EvacuationRequest, Mark};
+use quayvox_protocol::evacuation::EvacuationId;
 use quayvox_routing::{Role, SiteId, UserId, fold_name};
 use tokio::task::block_in_place;
 
@@ -194,12 +194,12 @@ async fn end_evacuation(
     Ok(Json(build_status(&caller, site, None)?))
 }
 
-/// Returns the users whom `request` names and who are not safe yet.
+/// Returns the marks of `request` that change anything.
 fn resolve_marks(
     state: &NodeState,
     incident: &Incident,
     request: &SafeMarks,
-) -> HttpResult<Vec<UserId>> {
+) -> HttpResult<Vec<Mark>> {
     let count = request.names.len() + request.users.len();
     if !(1..=MAX_MARK_COUNT).contains(&count) {
         let message = format!("names and users must have 1..={MAX_MARK_COUNT} items, got {count}");
@@ -219,11 +219,18 @@ fn resolve_marks(
         states.get(user).ok_or_else(|| HttpError::not_found("entry", &user.to_string()))?;
         users.insert(*user);
     }
-    users.retain(|user| states.get(user).is_none_or(|state| !state.is_safe()));
-    Ok(users.into_iter().collect())
+    let build_mark = |user: UserId| {
+        let (state, latest) = (states.get(&user), incident.find_latest_mark(user));
+        let is_needed = match request.undo {
+            true => state == Some(&RollCallState::MarkedSafe),
+            false => state.is_none_or(|state| !state.is_safe()),
+        };
+        is_needed.then(|| Mark { user, serial: latest.map_or(0, |mark| mark.serial + 1) })
+    };
+    Ok(users.into_iter().filter_map(build_mark).collect())
 }
 
-/// Mark people as safe, which cannot be undone
+/// Mark people as safe, or withdraw such marks
 #[utoipa::path(post, path = "/v1/evacuations/mark-safe", request_body = SafeMarks,
     responses((status = NO_CONTENT, description = "A relay or the audit log has the marks")))]
 async fn mark_as_safe(
@@ -238,18 +245,14 @@ async fn mark_as_safe(
         .ok_or_else(|| {
             HttpError::invalid(format!("site {:?} has no active evacuation", request.site))
         })?;
-    let (id, users) =
+    let (id, marks) =
         (incident.get_id(), block_in_place(|| resolve_marks(&state, &incident, &request))?);
-    let mut unconfirmed = users.clone().into_iter().peekable();
+    let mut unconfirmed = marks.clone().into_iter().peekable();
     let is_confirmed = |state: &NodeState| {
         let Some(record) = state.known_evacuations.get_record(id) else { return false };
-        let is_marked = |user: &UserId| {
-            let mut rows = record.iter_user_rows(*user);
-            rows.any(|row| row.entry.progress() == RollCallProgress::MarkedSafe)
-        };
-        while unconfirmed.next_if(is_marked).is_some() {}
+        while unconfirmed.next_if(|mark| record.rows.contains_key(&mark.get_key())).is_some() {}
         unconfirmed.peek().is_none()
     };
-    submit_request(&caller, EvacuationRequest::MarkSafe { id, users }, is_confirmed).await?;
+    submit_request(&caller, EvacuationRequest::Mark { id, marks }, is_confirmed).await?;
     Ok(StatusCode::NO_CONTENT)
 }

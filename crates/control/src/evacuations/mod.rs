@@ -10,14 +10,14 @@ use std::time::Duration;
 use quayvox_protocol::distribution::{ControlToRelay, RelayToControl};
 use quayvox_protocol::evacuation::{
     Evacuation, EvacuationId, EvacuationOrder, EvacuationTable, RollCall, RollCallEntry,
-    RollCallKey, RollCallProgress,
+    RollCallKey,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{NodeId, SiteId, UserId};
 
 use self::message_sender::MessageSender;
 use crate::{
-    Command, Control, EvacuationLog, EvacuationUpdate, EvacuationUpdates, Request, RequestId,
+    Command, Control, EvacuationLog, EvacuationUpdate, EvacuationUpdates, Mark, Request, RequestId,
     RollCallRow,
 };
 
@@ -42,9 +42,9 @@ pub enum EvacuationRequest {
     End {
         ids: Vec<EvacuationId>,
     },
-    MarkSafe {
+    Mark {
         id: EvacuationId,
-        users: Vec<UserId>,
+        marks: Vec<Mark>,
     },
 }
 
@@ -120,14 +120,8 @@ impl EvacuationRecorder {
                 let ends = active.map(|record| record.evacuation.sign_end(order.clone(), keyring));
                 ends.map(|end| build_update(control, end)).collect()
             }
-            EvacuationRequest::MarkSafe { id, users } => {
-                let entries = users.into_iter().map(|user| RollCallEntry {
-                    user: user.0,
-                    progress: RollCallProgress::MarkedSafe.into(),
-                    progress_at_ms: time_ms,
-                    marked_by: Some(actor.into()),
-                    ..RollCallEntry::default()
-                });
+            EvacuationRequest::Mark { id, marks } => {
+                let entries = marks.into_iter().map(|mark| mark.build_entry(actor, time_ms));
                 Vec::from_iter(self.build_row_update(control, id, entries))
             }
         };

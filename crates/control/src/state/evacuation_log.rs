@@ -17,6 +17,43 @@ use crate::Rejection;
 /// Each site keeps this many ended evacuations, as a relay does.
 const RETAINED_ENDED_COUNT: usize = 16;
 
+/// A dispatcher's statement about one user. Each is an entry of its own, with no subject, and the one with
+/// the greatest `serial` counts. A withdrawal therefore outranks a concurrent mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark {
+    pub user: UserId,
+    /// Even if the user is safe, and odd for a withdrawal.
+    pub serial: u32,
+}
+
+impl Mark {
+    /// Returns `None` for a device's entry.
+    pub fn from_entry(entry: &RollCallEntry) -> Option<Self> {
+        (entry.subject == 0).then_some(Self { user: UserId(entry.user), serial: entry.headset })
+    }
+
+    pub fn is_safe(self) -> bool {
+        self.serial.is_multiple_of(2)
+    }
+
+    pub fn get_key(self) -> RollCallKey {
+        (self.user.0, 0, self.serial)
+    }
+
+    pub(crate) fn build_entry(self, actor: &str, time_ms: i64) -> RollCallEntry {
+        let progress =
+            if self.is_safe() { RollCallProgress::MarkedSafe } else { RollCallProgress::Unreached };
+        RollCallEntry {
+            user: self.user.0,
+            headset: self.serial,
+            progress: progress.into(),
+            progress_at_ms: time_ms,
+            marked_by: Some(actor.into()),
+            ..RollCallEntry::default()
+        }
+    }
+}
+
 /// An entry with the names that its ids had, which outlast a rename, a removal and a restore.
 #[derive(Clone, PartialEq, Message)]
 pub struct RollCallRow {
@@ -97,8 +134,9 @@ impl EvacuationRecord {
         older_rows.diff(&self.rows).filter_map(get_new_value).cloned().collect()
     }
 
-    pub fn iter_user_rows(&self, user: UserId) -> impl Iterator<Item = &RollCallRow> {
-        self.rows.range((user.0, 0, 0)..=(user.0, u32::MAX, u32::MAX)).map(|(_, row)| &**row)
+    pub fn find_latest_mark(&self, user: UserId) -> Option<Mark> {
+        let (_, row) = self.rows.range((user.0, 0, 0)..=(user.0, 0, u32::MAX)).next_back()?;
+        Mark::from_entry(&row.entry)
     }
 
     fn get_sort_key(&self) -> (u64, EvacuationId) {
@@ -119,13 +157,18 @@ impl EvacuationRecord {
     fn merge_row(&mut self, row: &RollCallRow) -> Option<AlertEvent> {
         let (key, entry) = (row.entry.get_key(), &row.entry);
         let held = self.rows.get(&key);
-        let is_new_mark = held.is_none() && entry.progress() == RollCallProgress::MarkedSafe;
+        let new_mark = Mark::from_entry(entry).filter(|_| held.is_none());
         let merged = held.map_or_else(|| Some(row.clone()), |held| held.build_merged(row))?;
         self.rows.insert(key, merged.into());
-        is_new_mark.then(|| AlertEvent {
+        new_mark.map(|mark| AlertEvent {
             actor: entry.marked_by().into(),
             time_ms: entry.progress_at_ms,
-            summary: format!("mark {:?} as safe in {}", row.name, self.describe()),
+            summary: format!(
+                "{} {:?} as safe in {}",
+                if mark.is_safe() { "mark" } else { "unmark" },
+                row.name,
+                self.describe()
+            ),
         })
     }
 }

@@ -142,11 +142,11 @@ fn build_record_request(key: &str, evacuation: Evacuation) -> Request {
 #[test]
 fn orders_without_a_majority_are_audited_once_it_returns() {
     let mut fixture = Fixture::start(3);
-    let (id, users) = (fixture.id, vec![fixture.user]);
+    let (id, marks) = (fixture.id, vec![Mark { user: fixture.user, serial: 0 }]);
     fixture.set_other_nodes_running(false);
     for request in [
         EvacuationRequest::Start { id, is_drill: true },
-        EvacuationRequest::MarkSafe { id, users },
+        EvacuationRequest::Mark { id, marks },
         EvacuationRequest::End { ids: vec![id] },
     ] {
         fixture.submit_request(request);

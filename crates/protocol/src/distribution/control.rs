@@ -39,7 +39,7 @@ pub enum ControlToRelay {
     /// A start, an end, or `Evacuation::is_logged`. One relay suffices to spread a start or an end.
     #[prost(message, tag = "204")]
     Evacuations(crate::evacuation::Evacuations),
-    /// Entries with `RollCallProgress::MarkedSafe`, which the relay stores and sends to each control node.
+    /// Dispatchers' marks and their withdrawals, which the relay stores and sends to each control node.
     #[prost(message, tag = "201")]
     RollCall(crate::evacuation::RollCall),
     /// That of the relay's site, if `RelayReport::evacuation_message_version` is lower.

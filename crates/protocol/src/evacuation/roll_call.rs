@@ -49,7 +49,7 @@ pub struct RollCallEntry {
     /// The wearer, or else the vacant device.
     #[prost(uint32, tag = "1")]
     pub user: u32,
-    /// The user or pooled device that the headset's certificate names; 0 for `MarkedSafe`.
+    /// The user or pooled device that the headset's certificate names; 0 for a dispatcher's mark.
     #[prost(uint32, tag = "2")]
     pub subject: u32,
     #[prost(uint32, tag = "3")]

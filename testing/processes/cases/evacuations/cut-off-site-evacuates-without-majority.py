@@ -36,7 +36,8 @@ def run_test(cluster, _):
         ),
         "the majority has noticed the cut",
     )
-    cluster.run_ctl("evacuation", "mark-safe", "north", "Bo")
+    cluster.run_ctl("evacuation", "mark-safe", "north", "Bo", "Rack 1")
+    cluster.run_ctl("evacuation", "mark-safe", "north", "Rack 1", "Anna", "--undo")
     expected = {"Anna": "confirmed", "Bo": "marked_safe", "Rack 1": "played"}
     if failure := check_states(cluster, "north", expected, "during the cut", **local):
         return failure
@@ -56,7 +57,7 @@ def run_test(cluster, _):
     bo.require_event("evacuation_ended")
 
     cluster.heal_network("line")
-    verbs = [("token:admin", verb) for verb in ["start", "mark", "end"]]
+    verbs = [("token:admin", verb) for verb in ["start", "mark", "mark", "unmark", "end"]]
     if not wait_until(lambda: list_audit_verbs(cluster) == verbs, 60, 0.5):
         return f"the audit log has {list_audit_verbs(cluster)}"
     return check_states(cluster, "north", expected, "after the line's return", node="control-2")

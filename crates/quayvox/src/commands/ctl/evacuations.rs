@@ -37,12 +37,15 @@ pub enum EvacuationCommand {
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
     },
-    /// Mark people as safe, which cannot be undone
+    /// Mark people as safe
     #[command(after_help = "Example:\n  quayvox ctl evacuation mark-safe north Anna 'Søren Ågård'")]
     MarkSafe {
         site: String,
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
+        /// Withdraw their marks instead
+        #[arg(long)]
+        undo: bool,
         /// An evacuation that has ended, from `evacuation list`
         #[arg(long)]
         id: Option<String>,
@@ -130,8 +133,9 @@ pub async fn run_command(command: EvacuationCommand, context: &Context) -> anyho
             let request = Request::get("/v1/evacuations/status.csv").with_query(&query);
             context.save_file(&client.send_request(request.allow_stale(true)).await?, &path)
         }
-        EvacuationCommand::MarkSafe { site, names, id } => {
-            let marks = SafeMarks { site: site.clone(), id: id.clone(), names, users: Vec::new() };
+        EvacuationCommand::MarkSafe { site, names, id, undo } => {
+            let marks =
+                SafeMarks { site: site.clone(), id: id.clone(), names, users: Vec::new(), undo };
             let request = build_status_request(&EvacuationQuery { site, id, time_zone: None });
             let (client, _) = fetch_status(context, request.clone()).await?;
             let marks = Request::post_json("/v1/evacuations/mark-safe", &marks);

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
+use symphonia::core::codecs::audio::well_known::CODEC_ID_MP3;
 use symphonia::core::codecs::registry::CodecRegistry;
 use symphonia::core::errors::Error;
 use symphonia::core::formats::TrackType;
@@ -36,10 +37,13 @@ pub fn decode_file(file: Bytes, max_duration: Duration) -> Result<MonoTrack, Tra
     let source = MediaSourceStream::new(Box::new(Cursor::new(file)), Default::default());
     let mut reader = symphonia::default::get_probe()
         .probe(&Default::default(), source, Default::default(), Default::default())
-        .map_err(|error| TranscodeError::UnknownFormat(error.to_string()))?;
-    let (track_id, declared_length, parameters) = (reader.default_track(TrackType::Audio))
-        .and_then(|track| Some((track.id, track.num_frames, track.codec_params.as_ref()?.audio()?)))
-        .ok_or_else(|| TranscodeError::UnknownFormat("it has no audio track".into()))?;
+        .map_err(|_| TranscodeError::UnknownFormat)?;
+    let (header, parameters) = (reader.default_track(TrackType::Audio))
+        .and_then(|track| Some((track, track.codec_params.as_ref()?.audio()?)))
+        .ok_or(TranscodeError::UnknownFormat)?;
+    let (track_id, declared_length) = (header.id, header.num_frames);
+    // An MP3 file may end at any frame. Its length is an estimate unless it has the encoder's tag.
+    let has_encoder_tag = parameters.codec == CODEC_ID_MP3 && header.delay.is_some();
     let mut codecs = CodecRegistry::new();
     symphonia::default::register_enabled_codecs(&mut codecs);
     codecs.register_audio_decoder::<OpusDecoder>();
@@ -70,6 +74,11 @@ pub fn decode_file(file: Bytes, max_duration: Duration) -> Result<MonoTrack, Tra
         if duration > max_duration + PADDING_TOLERANCE {
             return Err(TranscodeError::TooLong(max_duration));
         }
+    }
+    let padding_length = PADDING_TOLERANCE.as_secs_f64() * f64::from(track.sample_rate);
+    if has_encoder_tag && declared_length > Some(track.samples.len() as u64 + padding_length as u64)
+    {
+        return Err(TranscodeError::Damaged("it is shorter than its header states".into()));
     }
     Ok(track)
 }

@@ -18,8 +18,8 @@ pub enum TranscodeError {
     TooLarge(usize),
     #[error("the audio must last at most {} s; shorten it", .0.as_secs())]
     TooLong(Duration),
-    #[error("the file is not WAV, MP3, M4A, Ogg, WebM, FLAC or AIFF audio ({0})")]
-    UnknownFormat(String),
+    #[error("the file is not WAV, MP3, M4A, Ogg, WebM, FLAC or AIFF audio")]
+    UnknownFormat,
     #[error("the audio file's codec is not supported ({0}); save it as WAV or MP3")]
     UnknownCodec(String),
     #[error("the audio file is damaged or incomplete ({0})")]

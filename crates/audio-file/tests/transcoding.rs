@@ -85,10 +85,14 @@ fn names_the_cause_of_each_rejection() {
     let size = MAX_FILE_SIZE + 1;
     assert_eq!(get_error(vec![0; size].into()), TranscodeError::TooLarge(size));
     for file in ["", "name,site\nAda,north\n"] {
-        assert!(matches!(get_error(file.into()), TranscodeError::UnknownFormat(_)));
+        assert!(matches!(get_error(file.into()), TranscodeError::UnknownFormat));
     }
-    let truncated = build_wav(8000, 1, 1, 0.5).slice(..20_000);
-    assert!(matches!(get_error(truncated), TranscodeError::Damaged(_)));
+    for (name, file) in read_files() {
+        if ["alaw.wav", "lossless.flac", "stereo.mp3"].contains(&name.as_str()) {
+            let error = get_error(file.slice(..file.len() * 3 / 4));
+            assert!(matches!(error, TranscodeError::Damaged(_)), "{name}: {error}");
+        }
+    }
 }
 
 #[test]

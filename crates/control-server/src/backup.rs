@@ -29,7 +29,8 @@ pub fn get_min_lineage() -> u32 {
     jiff::Timestamp::now().as_second().try_into().unwrap_or_default()
 }
 
-/// Validates `backup`. If it exceeds one log entry, audit records are dropped, the oldest first.
+/// Validates `backup`. If it exceeds one log entry, audit records are dropped, the oldest first,
+/// and then its past roll calls.
 pub fn fit_into_request(mut backup: Bytes) -> anyhow::Result<Bytes> {
     let mut state = decode_backup(&backup)?;
     let max_size = MAX_REQUEST_SIZE - REQUEST_OVERHEAD;
@@ -44,6 +45,10 @@ pub fn fit_into_request(mut backup: Bytes) -> anyhow::Result<Bytes> {
     if backup.len() > max_size {
         // The log also holds the snapshot from which it replays.
         state.audit = Default::default();
+        backup = encode_trimmed(state.clone());
+    }
+    if backup.len() > max_size {
+        state.omit_evacuations();
         backup = encode_trimmed(state);
     }
     Ok(backup)
@@ -196,4 +201,16 @@ fn trimmed_backup_marks_its_missing_audit_records() {
     assert_eq!([&state, &trimmed].map(|state| state.iter_audit_gaps().count()), [0, 1]);
     let record = trimmed.administration_log.iter().next_back().unwrap();
     assert!(record.summary.starts_with("omit the backup's audit records up to version 2"));
+}
+
+#[test]
+fn roll_calls_do_not_keep_a_backup_from_fitting() {
+    use quayvox_control::{EvacuationUpdate, RollCallRow};
+    let rows = vec![RollCallRow { name: "n".repeat(MAX_REQUEST_SIZE), ..Default::default() }];
+    let mut state = State::default();
+    state.evacuations = [EvacuationUpdate { rows, ..Default::default() }].into_iter().collect();
+    let fitted = fit_into_request(state.encode().into()).unwrap();
+    assert!(fitted.len() < MAX_REQUEST_SIZE);
+    let log = State::decode(&fitted).unwrap().administration_log;
+    assert!(log.iter().any(|record| record.summary.starts_with("omit the backup's roll calls")));
 }

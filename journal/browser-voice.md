@@ -39,7 +39,7 @@ On the second link the native listener concealed 5 and 6 of 1,820 frames, at a p
 | --- | --- | --- |
 | A browser stamps no site, so every listener and relay gives it 150 ms | 41 of 664 frames concealed, at 78 ms (busier host) | 0 of 1,325, at 124 ms |
 | The median of 50 readings of `outputLatency`, in place of the latest | 13, 7 and 7 of 1,670 concealed | 0, 0 and 0 |
-| Add a share of `baseLatency` to that | None: p95 152.5 ms. All: 141 ms | Half: 145 to 148 ms. Three quarters is used |
+| Add a share of `baseLatency` to that | None: p95 152.5 ms. All: 141 ms | Half: 145 to 148 ms. Three quarters was used, and [now all](worker-page.md#delay) |
 | A Worker timer at the engine's deadline, beside the audio callbacks | 1, 0 and 0 concealed | 0, 0 and 0; removed |
 
 The wrong guess was the last row: timers that run only every 10 ms seemed the obvious cause of concealment. With the timer alone, 4 and 18 frames were

@@ -24,3 +24,27 @@ Only the chosen options were built, unless a figure says otherwise.
 The engine's status lists only alerts that a relay has reported. The page first used that list for its own emergency, so one that was raised with no link showed nothing. `own_emergency` now has it, with whether it is delivered.
 
 A browser without cross-origin isolation, such as Android's WebView, is refused before its token is spent. A second, weaker key store for it would have tied the enrolment to a QR scanner's built-in browser.
+
+## Delay
+
+`tools/voice_benchmark.py --only page tcp --duration-s 15 --repeat-count 1`, three alternating runs on an idle host of 32 vCPUs. The link is that of [browser voice](browser-voice.md), with 5% loss each way.
+
+| | p95 to the Linux headset, ms | p95 to the page, ms | Concealed to the page, of 810 frames |
+| --- | --- | --- | --- |
+| Three quarters of `baseLatency` counted as output latency | 114.9, 114.0, 115.1 | 145.2, 144.4, 145.0 | 0, 0, 0 |
+| All of it (used) | 124.1, 117.1, 119.6 | 141.7, 141.2, 143.1 | 0, 0, 0 |
+| The same over TCP, which loses 5% too | 121.4, 113.2, 124.0 | 251.3, 141.6, 228.1 | 23, 5, 35 |
+
+The page's playout uses all the time that the deadline leaves, so its delay is set by how well it knows its own output latency. The extra quarter buys 3 ms of margin, and cost no frame.
+The setting is not on the path to the Linux headset, whose p95 was 122 and 123 ms with three quarters on a busy host. Why TCP suffers only towards the page was not investigated.
+
+## Size
+
+The voice module is 3.7 MB. gzip at level 9 makes 1.39 MB of it, which left no room for the scripts or for growth. Brotli makes 1.19 MB at level 5 (0.15 s), 1.16 at 9 (0.5 s), 1.07 at 10 (4.5 s) and 1.03 at 11 (8.7 s).
+A relay compresses it once, at level 9, on the first request. The page waits for its service worker's copy before it starts its Worker, so the module is downloaded once. With TLS and IP headers, a first load is 1.38 to 1.39 MB.
+
+## Other findings
+
+- Firefox ESR enrolled, signed its handshakes and played speech in one manual run. It has no test.
+- A browser that only clicked through a certificate warning has no service worker, and reached only the relay that served it. The menu says so.
+- Browsers refuse port 10,080, which a local cluster drew in one run. Its range now starts above it.

@@ -6,8 +6,6 @@ const RENDER_MARGIN_MS = 16;
 /** For a browser that reports no input latency. */
 const DEFAULT_INPUT_LATENCY_S = 0.01;
 const LATENCY_READING_COUNT = 50;
-/** Measured: the output takes about half a buffer longer than `outputLatency`. The rest is a margin. */
-const UNREPORTED_BUFFER_SHARE = 0.75;
 const MICROPHONE_RETRY_INTERVAL_MS = 2000;
 
 export class AudioDevices {
@@ -75,7 +73,8 @@ export class AudioDevices {
     const settings = /** @type {{latency?: number} | undefined} */ (this.#microphone?.track.getSettings());
     return {
       inputLatencyMs: (settings?.latency || DEFAULT_INPUT_LATENCY_S) * 1000,
-      outputLatencyMs: (outputLatency + this.#context.baseLatency * UNREPORTED_BUFFER_SHARE) * 1000,
+      // Measured: the output takes about half a buffer longer than `outputLatency`. The rest is a margin.
+      outputLatencyMs: (outputLatency + this.#context.baseLatency) * 1000,
     };
   }
 

@@ -9,9 +9,9 @@ import signal
 import subprocess
 import time
 import urllib.request
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from urllib.error import HTTPError
+from urllib.error import HTTPError, URLError
 from urllib.parse import urlsplit
 
 import pytest
@@ -285,6 +285,9 @@ def test_an_emergency_with_no_link_says_so_and_survives_a_reload(cluster, phone,
         hold_emergency_button(phone)
         expect(phone.notices).to_contain_text("Emergency waiting for a link")
         wait_until(lambda: phone.page.evaluate("watchCount"))
+        phone.click_button("Menu")
+        phone.click_button("Turn voice off")
+        expect(phone.page.locator(".toast")).to_contain_text("Voice stays on")
         phone.page.reload()
         expect(phone.notices).to_contain_text("Emergency waiting for a link")
     expect(phone.notices).to_contain_text("Emergency raised")
@@ -425,6 +428,12 @@ def test_a_pooled_device_signs_in_by_badge_in_danish(
     phone.click_button("Sign out")
     expect(phone.talk_button).to_contain_text("No one is signed in")
 
+    # A reader types with no focus, and the next worker's badge takes over.
+    cluster.run_ctl("user", "update", crew.listener, f"--badge=F{badge}")
+    for typed_badge, name in [(badge, worker), (f"F{badge}", crew.listener)]:
+        phone.page.keyboard.type(f"{typed_badge}\n")
+        expect(phone.page.locator(".user")).to_have_text(name)
+
 
 def test_a_tcp_tunnel_closes_without_a_headset_or_after_a_bad_message(open_page, url):
     page = open_page(url.split("#")[0]).page
@@ -443,6 +452,34 @@ def test_a_tcp_tunnel_closes_without_a_headset_or_after_a_bad_message(open_page,
         }))"""
     )
     assert durations_ms[0] >= 8000 > max(durations_ms[1:])
+
+
+def test_a_link_survives_a_server_error_and_a_conflict(open_page, url, crew):
+    script = """const original = fetch, statuses = sessionStorage.hasFailed ? [] : [502, 409];
+      sessionStorage.hasFailed = true;
+      window.fetch = async (...values) => statuses.length
+        ? Response.json({message: "in use"}, {status: statuses.shift()}) : original(...values);"""
+    phone = open_page(url, script=script)
+    expect(phone.page.locator("main")).to_contain_text(re.compile("not set up yet.*in use"))
+    phone.click_button("Try again")
+    phone.wait_until_ready(crew.channel)
+
+
+def test_a_relay_gets_a_certificate_for_its_new_name(tmp_path):
+    def fetch_status(host):
+        with suppress(URLError):
+            gateway_url = f"https://{host}:{relay['address'].rsplit(':', 1)[1]}/gateway"
+            return urllib.request.urlopen(gateway_url, context=cluster.tls_context).status
+
+    with run_own_cluster(tmp_path) as cluster:
+        relay = next(node for node in cluster.nodes if node["role"] == "relay")
+        wait_until(lambda: fetch_status("127.0.0.1"))
+        assert fetch_status("localhost") is None
+        cluster.apply_operations(
+            {"op": "set_node_host", "node": relay["name"], "host": "localhost"}
+        )
+        wait_until(lambda: fetch_status("localhost"))
+        assert fetch_status("127.0.0.1") == 200
 
 
 def test_a_failed_worker_restarts(phone, sound, crew, native):
@@ -526,14 +563,12 @@ def test_a_guest_needs_only_a_public_certificate_and_no_control_node(
         expect(phone.heading).to_have_text("Your access has ended")
 
 
-def test_a_guests_access_expires(cluster, open_page, crew):
+def test_a_guests_access_expires_with_no_control_node(cluster, open_page, crew):
     options = [f"--channel={crew.channel}", "--expires=20s"]
     phone = open_page(cluster.run_ctl("guest", "add", f"Mate {crew.suffix}", *options)["url"])
     phone.wait_until_ready(crew.channel)
-    expect(phone.heading).to_have_text("Your access has ended")
-    phone.click_button("Try again")
-    expect(phone.talk_button).to_contain_text("Cannot talk")
-    expect(phone.heading).to_have_text("Your access has ended")
+    with pause_processes(*(node["pid"] for node in cluster.control_nodes)):
+        expect(phone.heading).to_have_text("Your access has ended")
 
 
 def test_a_new_version_starts_at_a_reload_and_not_before(tmp_path, browser, open_page, sound):

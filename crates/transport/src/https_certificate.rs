@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
-use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::sign::CertifiedKey;
 
 use crate::pki::{PkiError, create_crypto_provider, decode_private_key};
@@ -84,4 +84,12 @@ pub fn decode_certified_key(chain: &str, private_key: &str) -> Result<Arc<Certif
     let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<_, _>>();
     let (chain, key) = (chain.map_err(PkiError::from_cause)?, decode_private_key(private_key)?);
     Ok(CertifiedKey::from_der(chain, key, &create_crypto_provider())?.into())
+}
+
+/// `host` is a DNS name or an IP address.
+pub fn covers_host(key: &CertifiedKey, host: &str) -> bool {
+    let certificate = key.end_entity_cert().and_then(TryInto::try_into).ok();
+    certificate.zip(ServerName::try_from(host).ok()).is_some_and(|(certificate, name)| {
+        rustls::client::verify_server_name(&certificate, &name).is_ok()
+    })
 }

@@ -13,8 +13,11 @@ const OUTAGE_DELAY_MS = 15_000;
 /** One refusal may come from a relay that was itself removed. */
 const MIN_REFUSAL_COUNT = 2;
 const ENROLMENT_TIMEOUT_MS = 10_000;
-/** The page asks again after these: a rate limit, no majority, and an unknown outcome. */
-const TRANSIENT_STATUSES = [429, 503, 504];
+const HTTP_FORBIDDEN = 403;
+const HTTP_TOO_MANY_REQUESTS = 429;
+const HTTP_SERVER_ERROR = 500;
+/** A guest who has no link for this long after the expiry, by the phone's clock, needs no control node to say why. */
+const EXPIRY_DELAY_MS = 5000;
 
 /** @typedef {"current" | "renewed" | "refused" | "failed"} CheckOutcome */
 /** @typedef {{user_name: string, profile: string, is_pooled: boolean, expires_at: string | null}} Grant */
@@ -22,6 +25,7 @@ const TRANSIENT_STATUSES = [429, 503, 504];
  * @typedef {object} Observer
  * @property {(message: any) => void} handleEvent
  * @property {(cause: string) => void} handleFailure
+ * @property {(reason: string) => void} handleEnrolmentError
  * @property {(reason: "link_refused" | "revoked") => void} handleRefusal
  */
 
@@ -109,8 +113,7 @@ export class PageClient extends HeadsetWorker {
       await loadCached("evacuationMessage"),
       await loadCached("certificateHashes"),
     ];
-    if (this.isStopped) return;
-    if (!grant) return this.#observer.handleRefusal("link_refused");
+    if (this.isStopped || !grant) return;
     this.grant = JSON.parse(grant);
     this.postMessage({ type: "grant", grant, state: this.#enrolment.state, evacuationMessage, hashes });
     this.#nextCheckAt = performance.now() + Math.random() * MAX_FIRST_CHECK_DELAY_MS;
@@ -118,7 +121,7 @@ export class PageClient extends HeadsetWorker {
   }
 
   /**
-   * Returns the grant, or nothing if the token is refused. A repeat with the same key is safe.
+   * Returns the grant, or nothing once the observer has the failure. A repeat with the same key is safe.
    * @param {string} certificateRequest
    */
   async #redeemToken(certificateRequest) {
@@ -132,7 +135,14 @@ export class PageClient extends HeadsetWorker {
         navigator.storage?.persist();
         return grant;
       }
-      if (response && !response.ok && !TRANSIENT_STATUSES.includes(response.status)) break;
+      const status = response?.status ?? HTTP_SERVER_ERROR;
+      if (!response?.ok && status < HTTP_SERVER_ERROR && status !== HTTP_TOO_MANY_REQUESTS) {
+        const error = await response?.json().catch(() => undefined);
+        if (this.isStopped) break;
+        if (status === HTTP_FORBIDDEN) this.#observer.handleRefusal("link_refused");
+        else this.#observer.handleEnrolmentError(error?.message ?? `HTTP status ${status}`);
+        break;
+      }
       this.isEnrolmentDelayed = true;
       await new Promise((resolve) => setTimeout(resolve, MIN_RETRY_DELAY_MS));
     }
@@ -155,6 +165,8 @@ export class PageClient extends HeadsetWorker {
     if (intervalMs > MAX_TICK_INTERVAL_MS) this.suspensionMs = intervalMs;
     if (this.status?.is_link_up) this.#linkUpAt = now;
     else if (now - this.#linkUpAt > OUTAGE_DELAY_MS) this.#requestCheck();
+    const hasExpired = Date.now() >= Date.parse(this.grant?.expires_at ?? "");
+    if (hasExpired && now - this.#linkUpAt > EXPIRY_DELAY_MS) return this.#observer.handleRefusal("revoked");
     if (now < this.#nextCheckAt) return;
     this.#nextCheckAt = Infinity;
     this.postMessage({ type: "check", primary: this.status?.is_link_up ? this.status.primary : null });

@@ -5,12 +5,13 @@ import { updateScreenLock } from "../suspension.js";
 import { TONE_INTERVAL_MS, playTone } from "../voice/alarm_tone.js";
 import { HAS_VOICE_MODULE } from "../voice/build.js";
 import { WORKER_CHECK_INTERVAL_MS } from "../voice/headset.js";
+import { listenForBadges } from "./badge_reader.js";
 import { listenForButtons, updateMediaSession } from "./buttons.js";
 import { PageClient } from "./client.js";
 import { prepareStoredCopy } from "./installation.js";
 import { Screen } from "./screen.js";
 import { updateSensors } from "./sensors.js";
-import { isStarting, session, talkControls } from "./session.js";
+import { getStatus, isStarting, session, talkControls } from "./session.js";
 import { showMenu } from "./sheets.js";
 import { loadEnrolment, prepareEnrolment } from "./storage.js";
 import { getText, isTextKey, language, setLanguage } from "./texts.js";
@@ -60,6 +61,8 @@ function stopHeadset(isPlanned) {
 }
 
 function turnOff() {
+  const { own_emergency, evacuation } = getStatus() ?? {};
+  if (own_emergency || (evacuation && !evacuation.is_confirmed)) return showHint("cannot_turn_off");
   stopHeadset(true);
   showMessage(
     getText("turned_off"),
@@ -88,6 +91,16 @@ async function handleRefusal(reason) {
     getText(`${reason}_detail`),
     createLinkForm(),
     label && createButton(label, () => location.reload()),
+  );
+}
+
+/** @param {string} reason Why a link that may be valid was not redeemed. It stays in the address bar. */
+function handleEnrolmentError(reason) {
+  stopHeadset(false);
+  showMessage(
+    getText("enrolment_failed"),
+    reason,
+    createButton(getText("try_again"), () => location.reload(), "primary"),
   );
 }
 
@@ -144,7 +157,12 @@ function handleEvent(message) {
 /** @param {Enrolment} enrolment */
 function startClient(enrolment) {
   activeEnrolment = enrolment;
-  session.client = new PageClient(enrolment, { handleEvent, handleFailure, handleRefusal });
+  session.client = new PageClient(enrolment, {
+    handleEvent,
+    handleFailure,
+    handleRefusal,
+    handleEnrolmentError,
+  });
 }
 
 function yieldToOtherTab() {
@@ -217,6 +235,7 @@ async function startPage() {
 }
 
 listenForButtons();
+listenForBadges();
 addEventListener("hashchange", () => parseToken(location.href) && location.reload());
 addEventListener("pointerdown", () => (isEndUnnoticed = false));
 // A page that returns from the back-forward cache has lost its Worker's sessions.

@@ -101,7 +101,6 @@ export class Screen {
     this.#dispatchButton.append(createIcon("headset"), createElement("span", {}, getText("call_dispatch")));
     talkControls.attachButton(this.#talkButton);
     this.#talkButton.addEventListener("pointerup", () => setLatch(false));
-    this.#signInPanel.hidden = true;
     this.element = createElement(
       "main",
       "radio",
@@ -125,11 +124,7 @@ export class Screen {
     this.#updateTalkButton(status);
     this.#updateNotices();
     this.#dispatchButton.disabled = !status || status.is_signed_out || !!status.call;
-    if (this.#signInPanel.hidden === !!status?.is_signed_out) {
-      this.#signInPanel.hidden = !status?.is_signed_out;
-      // A badge reader types into it.
-      if (!matchMedia("(pointer: coarse)").matches) this.#signInPanel.querySelector("input")?.focus();
-    }
+    this.#signInPanel.hidden = !status?.is_signed_out;
   }
 
   /** @param {Status | undefined} status */

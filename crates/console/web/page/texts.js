@@ -11,6 +11,7 @@ const TEXTS = {
     "The port's system does not answer. Still trying.",
     "Havnens system svarer ikke. Prøver fortsat.",
   ],
+  enrolment_failed: ["This phone is not set up yet", "Telefonen er ikke sat op endnu"],
   not_enrolled: ["Scan your QR code", "Scan din QR-kode"],
   not_enrolled_detail: [
     "Ask a dispatcher for one, and scan it with this phone's camera.",
@@ -209,6 +210,10 @@ const TEXTS = {
   install: ["Add to the home screen", "Føj til startskærmen"],
   update: ["Restart with the new version", "Genstart med den nye version"],
   turn_off: ["Turn voice off", "Slå tale fra"],
+  cannot_turn_off: [
+    "Voice stays on during your emergency, and until you confirm an evacuation.",
+    "Tale forbliver slået til under dit nødkald, og til du bekræfter en evakuering.",
+  ],
   guest_until: ["Guest until {0}", "Gæst indtil {0}"],
   locked_phone: [
     "Keep this page open. A locked phone may not hear, talk or sound an evacuation.",

@@ -10,10 +10,9 @@ use anyhow::Context;
 use jiff::{SignedDuration, Timestamp};
 use quayvox_api::API_SERVER_NAME;
 use quayvox_node::NodeConfig;
-use quayvox_node::https_certificate::{OperatorCertificate, decode_certified_key};
+use quayvox_node::https_certificate::{OperatorCertificate, covers_host, decode_certified_key};
 use quayvox_node::pki::create_crypto_provider;
 use rustls::ServerConfig;
-use rustls::pki_types::ServerName;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tokio_rustls::TlsAcceptor;
@@ -104,7 +103,7 @@ impl ResolvesServerCert for CertificateResolver {
         {
             let key = certificate.reload_if_modified();
             let mut names = hosts.iter().map(String::as_str).chain(hello.server_name());
-            if names.any(|name| verify_host(&key, name).is_ok()) {
+            if names.any(|name| covers_host(&key, name)) {
                 return Some(key);
             }
         }
@@ -117,9 +116,4 @@ impl std::fmt::Debug for CertificateResolver {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("CertificateResolver")
     }
-}
-
-fn verify_host(key: &CertifiedKey, host: &str) -> anyhow::Result<()> {
-    let certificate = key.end_entity_cert()?.try_into()?;
-    Ok(rustls::client::verify_server_name(&certificate, &ServerName::try_from(host)?)?)
 }

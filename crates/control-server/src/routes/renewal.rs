@@ -177,26 +177,27 @@ async fn renew_certificate(
     Ok(Json(RenewedCertificate { certificate }))
 }
 
-/// Get an HTTPS certificate for a relay's own host; needs its TLS client certificate, and no majority
+/// Get HTTPS certificates for a relay's address and name; needs its client certificate, and no majority
 #[utoipa::path(post, path = "/v1/certificates/page", security(()),
-    responses((status = OK, body = Object)))]
+    responses((status = OK, body = Vec<Object>)))]
 async fn issue_page_certificate(
     server: Anonymous,
     Extension(peer): Extension<Peer>,
-) -> JsonResult<TlsCredentials> {
+) -> JsonResult<Vec<TlsCredentials>> {
     let (identity, state) = (require_certificate(&server, peer)?, server.control.get_state());
     let mut relays = state.snapshot.topology.iter_nodes(Role::Relay);
-    let relay = relays.find(|relay| Identity::from(*relay) == identity);
-    let host = relay.map(|relay| match &relay.host {
-        Some(host) => host.to_lowercase(),
-        None => relay.address.ip().to_string(),
-    });
-    // An internal name would let the relay pose as another node.
-    let host = host.filter(|host| !host.contains("quayvox.internal")).ok_or_else(|| {
-        HttpError::new(ErrorCode::Forbidden, "only a relay gets a certificate for its host")
+    let relay = relays.find(|relay| Identity::from(*relay) == identity).ok_or_else(|| {
+        HttpError::new(ErrorCode::Forbidden, "only a relay gets certificates for its hosts")
     })?;
+    // An internal name would let the relay pose as another node.
+    let name = relay.host.as_deref().map(str::to_lowercase);
+    let name = name.filter(|name| !name.contains("quayvox.internal"));
     let now = server.control.get_time().max(jiff::Timestamp::now());
-    Ok(Json(server.authorities.get_local().issuer.issue_https_credentials(vec![host], now.into())?))
+    let issuer = &server.authorities.get_local().issuer;
+    // One name outside the trusted root's constraints would invalidate a certificate for both.
+    let hosts = std::iter::once(relay.address.ip().to_string()).chain(name);
+    let certificates = hosts.map(|host| issuer.issue_https_credentials(vec![host], now.into()));
+    Ok(Json(certificates.collect::<Result<_, _>>()?))
 }
 
 fn require_certificate(server: &Server, peer: Peer) -> HttpResult<Identity> {

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, Instant};
+use std::time::SystemTime;
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -24,8 +24,6 @@ use serde::de::DeserializeOwned;
 use super::SharedServer;
 use super::listener::AnonymousPermit;
 
-/// The relay's renewal thread keeps the certificate and the topology in its credentials file current.
-const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REQUESTS_PER_SECOND: u64 = 100;
 const MAX_REQUESTS_PER_SECOND_AND_IP: u64 = 10;
 const MAX_REQUEST_BURST_COUNT: u64 = 50;
@@ -34,16 +32,20 @@ const IP_LIMITER_COUNT: usize = 1024;
 
 pub(super) struct Cluster {
     pub client: Client,
-    credentials: Credentials,
-    loaded_at: Instant,
+    pub credentials: Credentials,
+    /// Of the credentials file, which the relay's renewal thread keeps current.
+    modification_time: Option<SystemTime>,
 }
 
 impl Cluster {
-    fn load(credentials_path: &Path) -> anyhow::Result<Self> {
+    fn load(
+        credentials_path: &Path,
+        modification_time: Option<SystemTime>,
+    ) -> anyhow::Result<Self> {
         let credentials = Credentials::load(credentials_path)?;
         let addresses = collect_api_addresses(&credentials.topology, false);
         let client = Client::new(build_client_config(&addresses, &credentials.tls))?;
-        Ok(Self { client, credentials, loaded_at: Instant::now() })
+        Ok(Self { client, credentials, modification_time })
     }
 }
 
@@ -67,15 +69,21 @@ impl ControlProxy {
         Self { credentials_path, cluster: Default::default(), limiter: limiter.into() }
     }
 
+    pub fn read_modification_time(&self) -> Option<SystemTime> {
+        self.credentials_path.metadata().and_then(|metadata| metadata.modified()).ok()
+    }
+
     /// Concurrent requests share their connections, and an idle relay holds none.
     pub async fn get_cluster(&self) -> anyhow::Result<Arc<Cluster>> {
         let mut shared = self.cluster.lock().await;
-        let is_current = |cluster: &Arc<Cluster>| cluster.loaded_at.elapsed() < RELOAD_INTERVAL;
+        let time = self.read_modification_time();
+        let is_current = |cluster: &Arc<Cluster>| cluster.modification_time == time;
         if let Some(cluster) = shared.upgrade().filter(is_current) {
             return Ok(cluster);
         }
         let path = self.credentials_path.clone();
-        let cluster = Arc::new(tokio::task::spawn_blocking(move || Cluster::load(&path)).await??);
+        let cluster =
+            Arc::new(tokio::task::spawn_blocking(move || Cluster::load(&path, time)).await??);
         *shared = Arc::downgrade(&cluster);
         Ok(cluster)
     }

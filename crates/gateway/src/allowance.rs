@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use quayvox_protocol::datagram::SESSION_RESET;
 use quayvox_protocol::time::LocalTime;
 use quayvox_relay::rate_limit::RateLimiter;
 use quayvox_transport::quic::is_quic_datagram;
@@ -40,7 +41,8 @@ impl Allowance {
     }
 
     pub fn record_relay_datagram(&mut self, now: Instant, datagram: &[u8]) {
-        if !is_quic_datagram(datagram) {
+        // The relay sends a bare header to anyone: a session's reset, or the reply to a line probe.
+        if !is_quic_datagram(datagram) && datagram.len() > SESSION_RESET.len() {
             self.expires_at = now + IDLE_TIMEOUT;
             self.is_authenticated = true;
         }

@@ -3,6 +3,7 @@ mod testbed;
 use std::time::{Duration, SystemTime};
 
 use quayvox_gateway::{CertificateSchedule, DropReason, Output, TunnelId};
+use quayvox_protocol::datagram::SESSION_RESET;
 use quayvox_transport::pki::SigningRequest;
 use quayvox_transport::quic::tunnel::{TUNNEL_PATH, TunnelCodec};
 use rand::rngs::SmallRng;
@@ -45,6 +46,7 @@ fn only_a_tunnel_that_the_relay_has_authenticated_stays_open() {
         assert_round_trip(&mut testbed, &mut headset, &VOICE_DATAGRAM);
         if second < 7 {
             assert_round_trip(&mut testbed, &mut anonymous, &QUIC_DATAGRAM);
+            assert_round_trip(&mut testbed, &mut anonymous, &SESSION_RESET);
         }
         for _ in 0..95 {
             testbed.exchange_datagrams(&mut headset.0);

@@ -6,10 +6,10 @@ import pytest
 from console_page import Console
 from local_cluster import wait_until
 from playwright.sync_api import Error, expect
-from test_voice import account, open_voice, sound, voice_browser
+from test_voice import account, open_voice
 from voice_testbed import request_status
 
-__all__ = ["account", "open_voice", "sound", "voice_browser"]
+__all__ = ["account", "open_voice"]
 
 # Twice the time within which the loss of a supervised member sounds the alarm.
 OBSERVATION_DURATION_S = 4

@@ -455,10 +455,12 @@ def test_a_tcp_tunnel_closes_without_a_headset_or_after_a_bad_message(open_page,
 
 
 def test_a_link_survives_a_server_error_and_a_conflict(open_page, url, crew):
-    script = """const original = fetch, statuses = sessionStorage.hasFailed ? [] : [502, 409];
-      sessionStorage.hasFailed = true;
-      window.fetch = async (...values) => statuses.length
-        ? Response.json({message: "in use"}, {status: statuses.shift()}) : original(...values);"""
+    script = """const original = fetch, statuses = window.name ? [] : [502, 409];
+      window.fetch = async (...values) => {
+        window.name = "has failed";
+        if (!statuses.length) return original(...values);
+        return Response.json({message: "in use"}, {status: statuses.shift()});
+      };"""
     phone = open_page(url, script=script)
     expect(phone.page.locator("main")).to_contain_text(re.compile("not set up yet.*in use"))
     phone.click_button("Try again")

@@ -269,6 +269,11 @@ def start_sipp(
         return cluster.start_process(command, stdout=log, stderr=log)
 
 
+def is_pbx_listening():
+    with socket.socket() as probe:
+        return not probe.connect_ex((PBX_HOST, 5060))
+
+
 def start_pbx(cluster):
     """Starts Kamailio. It has a PID namespace, so that its children end with the process."""
     shutil.copy(FILE_DIRECTORY / "kamailio.cfg", cluster.directory)
@@ -276,6 +281,5 @@ def start_pbx(cluster):
     command += ["-f", cluster.directory / "kamailio.cfg", "-Y", cluster.directory]
     with (cluster.directory / "kamailio.log").open("a") as log:
         process = cluster.start_process([*command, "-w", cluster.directory], stdout=log, stderr=log)
-    with socket.socket() as probe:
-        require(lambda: not probe.connect_ex((PBX_HOST, 5060)), "Kamailio")
+    require(is_pbx_listening, "Kamailio")
     return process

@@ -13,7 +13,7 @@ use rsipstack::sip::{Transport, Uri};
 use rsipstack::transport::TransportLayer;
 use rsipstack::transport::udp::UdpConnection;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use super::authenticator::Authenticator;
 use super::call::CallLink;
@@ -250,10 +250,16 @@ async fn start_tasks(
     let layer = create_transport_layer(&config)?;
     layer.add_transport(connection.map_err(|error| create_error(&error))?.into());
     let (message_sender, mut messages) = mpsc::channel(64);
+    let pbx_disconnection = Arc::<Notify>::default();
+    let diverter = MessageDiverter {
+        messages: message_sender,
+        pbx_address: config.pbx.as_ref().map(|pbx| pbx.address),
+        pbx_disconnection: pbx_disconnection.clone(),
+    };
     let endpoint = rsipstack::EndpointBuilder::new()
         .with_user_agent("quayvox")
         .with_transport_layer(layer)
-        .with_transport_inspector(Box::new(MessageDiverter(message_sender)))
+        .with_transport_inspector(Box::new(diverter))
         .build();
     let mut transactions =
         endpoint.incoming_transactions().map_err(|error| create_error(&error))?;
@@ -282,7 +288,11 @@ async fn start_tasks(
     }
     match shared.config.pbx.clone() {
         Some(pbx) if pbx.register => {
-            shared.spawn_task(registration::maintain_registration(shared.clone(), pbx));
+            shared.spawn_task(registration::maintain_registration(
+                shared.clone(),
+                pbx,
+                pbx_disconnection,
+            ));
         }
         Some(pbx) if pbx.probe_interval_s > 0 => {
             tokio::spawn(super::trunk_probe::probe_trunk(shared.clone(), pbx));

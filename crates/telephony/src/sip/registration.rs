@@ -6,6 +6,7 @@ use std::time::Duration;
 use rsipstack::dialog::authenticate::Credential;
 use rsipstack::dialog::registration::Registration;
 use rsipstack::sip::{HostWithPort, StatusCode};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::PbxConfig;
@@ -29,7 +30,11 @@ pub(super) struct PbxState {
     pub source: Option<HostWithPort>,
 }
 
-pub(super) async fn maintain_registration(shared: Arc<Shared>, pbx: PbxConfig) {
+pub(super) async fn maintain_registration(
+    shared: Arc<Shared>,
+    pbx: PbxConfig,
+    disconnection: Arc<Notify>,
+) {
     let anonymous = || Credential { username: pbx.username.clone(), ..Credential::default() };
     let credential = shared.credential.clone().unwrap_or_else(anonymous);
     let mut registration = Registration::new(shared.dialogs.endpoint.clone(), Some(credential));
@@ -77,8 +82,11 @@ pub(super) async fn maintain_registration(shared: Arc<Shared>, pbx: PbxConfig) {
         if !is_active && shared.is_stopping() {
             return;
         }
+        let is_registered = shared.lock_pbx_state().is_registered;
         tokio::select! {
             () = sleep(delay) => {}
+            // The PBX may reach the bridge only over the connection that registered.
+            () = disconnection.notified(), if is_registered => sleep(RETRY_INTERVAL / 4).await,
             _ = is_draining.changed() => {}
         }
     }

@@ -14,7 +14,7 @@ use rsipstack::transport::tcp::TcpConnection;
 use rsipstack::transport::tls::TlsConnection;
 use rsipstack::transport::{SipAddr, SipConnection, TransportEvent};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -97,13 +97,27 @@ impl rsipstack::platform::net::UdpSocket for ScreenedSocket {
 
 /// Takes each message out of the one loop of `rsipstack`, so that it gets a task of its own. A panic
 /// or a blocked connection then stops only that task.
-pub(super) struct MessageDiverter(pub mpsc::Sender<(SipMessage, SipConnection, SipAddr)>);
+pub(super) struct MessageDiverter {
+    pub messages: mpsc::Sender<(SipMessage, SipConnection, SipAddr)>,
+    pub pbx_address: Option<SocketAddr>,
+    pub pbx_disconnection: Arc<Notify>,
+}
 
 #[async_trait]
 impl TransportEventInspector for MessageDiverter {
     async fn handle(&self, event: TransportEvent) -> Option<TransportEvent> {
-        if let TransportEvent::Incoming(message, connection, source) = event {
-            let _ = self.0.send((message, connection, source)).await;
+        match event {
+            TransportEvent::Incoming(message, connection, source) => {
+                let _ = self.messages.send((message, connection, source)).await;
+            }
+            TransportEvent::Closed(connection) => {
+                let address =
+                    connection.get_remote_addr().and_then(|remote| remote.get_socketaddr().ok());
+                if address == self.pbx_address {
+                    self.pbx_disconnection.notify_one();
+                }
+            }
+            TransportEvent::New(_) => {}
         }
         None
     }

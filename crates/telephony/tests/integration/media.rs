@@ -240,6 +240,26 @@ fn plays_each_talkspurt_whole_whatever_the_timestamps_do_between_them() {
 }
 
 #[test]
+fn plays_packets_of_any_length_without_concealment() {
+    for packet_millis in [10, 30, 40, 60] {
+        let (mut receiver, mut samples) = (create_receiver(SourceFilter::Any), [0.0; 960]);
+        for millis in 1..3000u32 {
+            let now = convert_millis(millis.into());
+            if millis % packet_millis == 0 {
+                let packet =
+                    create_packet(1, 0, 8 * millis, &vec![0xa0; 8 * packet_millis as usize]);
+                receiver.handle_datagram(now, create_address(1, 4000), &packet).unwrap();
+            }
+            if millis % 20 == 7 {
+                assert!(receiver.read_samples(now, &mut samples) || millis < 100);
+            }
+        }
+        let counters = receiver.get_counters();
+        assert_eq!((counters.concealed_millis, counters.skipped_packet_count), (0, 0));
+    }
+}
+
+#[test]
 fn reports_each_digit_once() {
     let mut receiver = create_receiver(SourceFilter::Any);
     for (timestamp, event, flags) in

@@ -1,6 +1,6 @@
 //! The agent against a scripted peer. Process tests run it against other programs.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::time::Duration;
 
@@ -152,6 +152,45 @@ fn ends_a_call_without_rtp_unless_it_is_held_or_sends_rtcp() {
     assert_eq!([600, 629].map(&mut get_state), [CallState::Connected, CallState::Connected]);
     assert_eq!(get_state(631), CallState::Ended(EndReason::RtpTimeout));
     peer.send_response(&peer.receive_request("BYE"), "200 OK", "", "");
+}
+
+#[test]
+fn a_call_survives_the_loss_of_its_tcp_connection() {
+    let (agent, clock) = (start_agent(LOOPBACK_PEER), Clock::new());
+    let mut peer = Peer::connect(&agent);
+    let send_request = |peer: &mut Peer, method, body: &str| {
+        let mut stream = TcpStream::connect(agent.get_address()).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let request = peer.format_request(method, "", body).replace("2.0/UDP", "2.0/TCP");
+        stream.write_all(request.as_bytes()).unwrap();
+        BufReader::new(stream)
+            .lines()
+            .map(Result::unwrap)
+            .skip_while(|line| line != "SIP/2.0 200 OK")
+    };
+    let offer = peer.create_sdp("RTP/AVP 0");
+    let mut response = send_request(&mut peer, "INVITE", &offer);
+    let mut call = agent.receive_call(TIMEOUT).unwrap().call;
+    call.answer();
+    peer.to = response.find_map(|line| Some(line.strip_prefix("To: ")?.into())).unwrap();
+    drop(response);
+    drop(send_request(&mut peer, "ACK", ""));
+    wait_for_state(&mut call, clock, CallState::Connected);
+    assert_eq!(peer.receive_frame(&mut call).len(), 172);
+    assert!(send_request(&mut peer, "BYE", "").next().is_some());
+    wait_for_state(&mut call, clock, CallState::Ended(EndReason::RemoteHangUp));
+}
+
+#[test]
+fn publishes_the_public_address_and_a_configured_port() {
+    let agent = start_agent(&format!(
+        "public_address = '127.0.0.7'\nrtp_ports = [10001, 10999]\n{LOOPBACK_PEER}"
+    ));
+    let (_incoming, response) = Peer::connect(&agent).establish_call(&agent, "");
+    assert!(response.contains("c=IN IP4 127.0.0.7\r"), "{response}");
+    assert!(get_header(&response, "Contact").contains("@127.0.0.7:"), "{response}");
+    let port = get_rtp_port(&response);
+    assert!((10002..10999).contains(&port) && port.is_multiple_of(2), "{port}");
 }
 
 #[test]

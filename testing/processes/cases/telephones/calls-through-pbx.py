@@ -1,12 +1,15 @@
 """The bridge registers at Kamailio over the transport of `--case`, takes a call through it, and
 dials a telephone through it."""
 
-from testbed import get_case, run_scenario, wait_until
+import time
+
+from testbed import get_case, require, run_scenario, wait_until
 from testbed.telephone import (
     PBX_HOST,
     Softphone,
     add_line,
     find_missing_audio,
+    is_pbx_listening,
     list_lines,
     start_pbx,
     start_telephone_cluster,
@@ -36,7 +39,7 @@ def run_test(cluster, _is_control):
     anna.start_process()
     if not wait_until(lambda: "cannot register" in str(list_lines(cluster)[0]["problem"])):
         return f"without a PBX, the line is {list_lines(cluster)}"
-    start_pbx(cluster)
+    pbx = start_pbx(cluster)
     wait_for_lines(cluster)
     account = "auth_pass=secret;answermode=auto" + ";mediaenc=srtp-mand" * (TRANSPORT == "tls")
     phone = Softphone(cluster, "Gate house", account, "g722", host=PBX_HOST)
@@ -66,6 +69,17 @@ def run_test(cluster, _is_control):
     cluster.run_ctl("line", "drop", phone.number)
     if not phone.wait_for_event("CALL_CLOSED", start_index):
         return "the bridge's BYE does not end the call"
+
+    if TRANSPORT == "tls":
+        pbx.kill()
+        pbx.wait()
+        require(lambda: not is_pbx_listening(), "the end of Kamailio's children")
+        start_pbx(cluster)
+        restarted_at = time.monotonic()
+        phone = Softphone(cluster, "Night shift", account, "g722", host=PBX_HOST)
+        if not wait_until(lambda: phone.dial_number("700", PBX_HOST) is None, 60, 1):
+            return "the bridge does not register again after the PBX's restart"
+        print(f"a call connects {time.monotonic() - restarted_at:.1f} s after the PBX's restart")
 
 
 run_scenario(run_test)

@@ -18,7 +18,7 @@ The set needs ended ones to refuse a replay. Each site keeps 16, and a start tha
 signer's time and the last serial plus one, so neither a wrong clock nor an empty disk alone makes a new start look old.
 
 **Proof.** The first plan had each relay check the dispatcher against its own routes. Then a dispatcher's removal would make a later relay refuse the start or, worse, the all-clear. And it stops no
-faulty relay, which can name any dispatcher. So the signer checks the right once, and the others check the signer. A headset can restore an evacuation to empty relays, but cannot make one.
+faulty relay, which can name any dispatcher. So the signer checks the right once, and a relay checks the signer of what a headset offers. A headset can restore an evacuation to empty relays, but cannot make one.
 The end's signature covers the start, and is the only one that is checked afterwards. With two separate signatures, a rotation of the CA during an evacuation would have made its all-clear unverifiable.
 
 **Flooding.** Alerts flood only from distributors, because thousands can be open. Here every relay sends each change to every peer: evacuations are rare, and any path then suffices.
@@ -37,8 +37,23 @@ The primary sends a start in the headset's slot within 300 ms, and the standby w
 slowest device's time. Reports wait until both copies have passed, and go to the primary alone.
 
 The stored message is pulled in chunks of one packet. The background transfers of the transport were not used: each connection keeps at least 48 kbit/s and grows until it sees 14 ms of queue, which
-thirty of them on one access point would spend of the speech's slack. The relay states the interval from its number of readers, so one device has a 20 kB message in under 2 s, and a full cell gets about 60 chunks a second.
+thirty of them on one access point would spend of the speech's slack. The relay states the interval from its number of readers, which allows a cell of 30 about 40 chunks a second.
 The message has its own file, because the state is rewritten at each selection and each change of rights.
+
+Each rule was removed in turn from `simulate scenarios/limits/evacuation.toml`, on seeds 11 and 12:
+
+| Variant | Until it sounds, p99, ms | Other speech in its worst second, % | False alarms |
+| --- | --- | --- | --- |
+| As built | 623-655 | 99.96-99.97 | 0 |
+| No slots for starts or reports | 60-66 | 35-38 | 18-26 |
+| Periods of a third | 198-202 | 99.94-99.95 | 0 |
+| No copy from the standby | 817-835 | 99.95-99.96 | 0 |
+| No delay of reports | 623-655 | 99.95-99.97 | 0 |
+| A new message of 60 kB at the start | 623-655 | 99.89-99.91 | 0 |
+| The same, each reader at the rate of a single one | 623-657 | 80-82 | 0 |
+
+The slots and the readers' interval are necessary. No device had finished the 60 kB when the run ended 27 s later, so a message must be uploaded beforehand.
+The delay of reports has no measurable gain here. Shorter periods cost nothing on these clean cells, and were not tried on lossy or larger ones.
 
 ## Voice
 
@@ -52,6 +67,10 @@ Lowering it for every frame would hide the evacuation behind an open microphone 
 ## What failed
 
 - The message's tag, 200, was the envelope of staged changes on connections between nodes. Every test with one site passed, because a dispatcher sends its command to both relays.
+- Relays at first verified the copies of nodes too. After a rotation of the CA, a relay with an empty disk then refused the running evacuation, and never sent its all-clear to the devices that held it.
+  A node could sign any order itself, so the check protected nothing.
 - The checker found the seeded bugs in 12 to 34 of 300 random seeds. It did not find a fourth, a headset that stores nothing, because a relay is nearly always back within the 3 s that it allows.
   The engine's tests and a case on real processes cover that.
 - A device that moves between sites with its sessions intact took 29 and 35 s to notice, because its best round trip covers up to 64 pings. That is unchanged.
+- **Open:** the dispatcher's voice makes all 30 devices of a cell listeners. With 2% or 5% loss, the cell is then overloaded, and other speech is late too ([results](../docs/results.md#evacuation)).
+  The probable cause is repair for 30 listeners at once. Less repair on that channel was not tried.

@@ -267,6 +267,26 @@ fn a_forged_replayed_or_unauthorized_start_does_nothing() {
 }
 
 #[test]
+fn a_start_by_a_retired_ca_reaches_empty_relays_and_its_all_clear_reaches_devices() {
+    let mut testbed = start_testbed();
+    let start = sign_start(&*SimulatedKeyring::with_cluster_id(1, Signer::Authority));
+    let authority = SimulatedKeyring::new(Signer::Authority);
+    let end = start.sign_end(EvacuationOrder::new("admin", None, 2), &*authority);
+    testbed.inject_control_message(3, ControlToRelay::Evacuations([start].into_iter().collect()));
+    testbed.advance_millis(1000);
+    assert_eq!(list_evacuating(&testbed), WORKERS);
+
+    // The relays refuse the devices' offers, and learn only the end.
+    (0..4).for_each(|index| testbed.kill_relay(index));
+    (0..4).for_each(|index| testbed.start_relay(index));
+    testbed.advance_millis(8000);
+    assert_eq!(list_evacuating(&testbed), WORKERS);
+    testbed.inject_control_message(3, ControlToRelay::Evacuations([end].into_iter().collect()));
+    testbed.advance_millis(1000);
+    assert_eq!(list_evacuating(&testbed), [0; 0]);
+}
+
+#[test]
 fn a_real_evacuation_replaces_a_confirmed_drill_and_one_all_clear_ends_both() {
     let mut testbed = start_testbed();
     let get_flags = |testbed: &Testbed| {

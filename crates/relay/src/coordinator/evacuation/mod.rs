@@ -106,14 +106,15 @@ impl Coordinator {
         let (mut changed, mut answers) = (Vec::new(), Vec::new());
         let (mut has_advanced, mut needs_write) = (false, false);
         for copy in copies {
-            // A node has checked its copies already. A headset may present one by a removed relay.
-            let is_trusted = |signer| match (source, signer) {
-                (EvacuationSource::Headset, Signer::Relay(relay)) => (self.snapshot.as_ref())
+            // A headset may present a copy by a removed relay.
+            let is_trusted = |signer| match signer {
+                Signer::Relay(relay) => (self.snapshot.as_ref())
                     .is_some_and(|snapshot| snapshot.topology.nodes.contains_key(&relay)),
                 _ => true,
             };
+            // A node could sign any order itself, and its copy may precede a rotation of the CA.
             let verify = |copy: &Evacuation| {
-                source == EvacuationSource::Local
+                source != EvacuationSource::Headset
                     || copy.verify_orders(&*self.config.keyring, is_trusted)
             };
             let (id, table) = (copy.id, &mut self.evacuations.table);

@@ -28,6 +28,8 @@ const MAX_ACTIVE_COUNT: usize = 16;
 pub(in crate::coordinator) struct SessionEvacuations {
     /// Those that the headset holds as active, as far as this session has shown.
     held_ids: BTreeSet<EvacuationId>,
+    /// Those that the headset has offered and this relay could not verify. It may learn them later.
+    unverified_ids: BTreeSet<EvacuationId>,
     /// The sites whose evacuation channel the session hears.
     pub(super) voice_sites: BTreeSet<SiteId>,
     /// The `EvacuationMessage::version` that the headset has been told of.
@@ -70,7 +72,10 @@ impl Coordinator {
     ) {
         let session = self.sessions.by_connection.get_mut(&connection);
         let Some((session, snapshot)) = session.zip(self.snapshot.as_ref()) else { return };
-        let (state, own) = (&self.evacuations, &session.evacuations);
+        let (state, own) = (&self.evacuations, &mut session.evacuations);
+        let is_known = |id: &EvacuationId| state.table.get_evacuation(*id).is_some();
+        own.held_ids.extend(own.unverified_ids.extract_if(.., is_known));
+        let own = &session.evacuations;
         let announcement = state.message.find_announcement(session);
         if state.channels.is_empty() && own.held_ids.is_empty() && announcement.is_none() {
             return;
@@ -151,6 +156,10 @@ impl Coordinator {
         let is_active = |id: &EvacuationId| {
             self.evacuations.table.get_evacuation(*id).is_some_and(Evacuation::is_active)
         };
+        let is_unknown = |id: &EvacuationId| self.evacuations.table.get_evacuation(*id).is_none();
+        let unverified = &mut session.evacuations.unverified_ids;
+        let free_count = MAX_ACTIVE_COUNT - unverified.len();
+        unverified.extend(ids.iter().copied().filter(is_unknown).take(free_count));
         session.evacuations.held_ids.extend(ids.into_iter().filter(is_active));
     }
 

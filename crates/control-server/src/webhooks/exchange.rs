@@ -20,7 +20,7 @@ use crate::Server;
 const FETCH_INTERVAL: Duration = Duration::from_millis(250);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PAGE_LENGTH: usize = 1000;
-/// Nodes that start together must find each other, or each would post the backlog.
+/// Nodes that start, or get their first webhook, together must find each other, or each would post.
 const MIN_STARTUP_DURATION: Duration = Duration::from_secs(1);
 
 /// How much of a node's outbox another has.
@@ -124,11 +124,13 @@ impl Peer {
 
 pub(super) async fn fetch_periodically(server: Arc<Server>, credentials_path: PathBuf) {
     let mut peers = BTreeMap::<SocketAddr, Peer>::new();
-    let started_at = Instant::now();
+    let mut started_at = Instant::now();
     loop {
         tokio::time::sleep(FETCH_INTERVAL).await;
         let state = server.control.get_state();
         if state.webhooks.is_empty() {
+            started_at = Instant::now();
+            server.webhooks.lock_state().has_asked_peers = false;
             continue;
         }
         let nodes = state.get_topology().iter_nodes(Role::Control);

@@ -42,6 +42,11 @@ def test_worst_access_point_power_save_and_lost_link_are_shown(
         sites = [point["site"] for point in points]
         return sites == ["site-1", "site-0"] and points[0]["loss_percent"] > 5
 
+    def has_bad_hour() -> bool:
+        """With few frames, the lossy one ranks behind one that a loaded host has made late."""
+        worst = cluster.run_ctl("history")["access_points"][:1]
+        return any(row["site"] == "site-1" and row["total"]["bad_hour_count"] for row in worst)
+
     scenario_path = tmp_path / "scenario.toml"
     scenario_path.write_text(SCENARIO)
     cluster_option = f"--cluster={cluster.directory / 'cluster.json'}"
@@ -61,6 +66,7 @@ def test_worst_access_point_power_save_and_lost_link_are_shown(
         rows = console.page.locator(".access-points tbody tr")
         expect(rows).to_contain_text(["02:00:00:01:00:00", "02:00:00:00:00:00"])
 
+        wait_until(has_bad_hour)
         console.open_page("Reports")
         console.click_button("Name access points")
         content = b"BSSID;Name;Site\n02-00-00-01-00-00;Berth 3;site-1\n"

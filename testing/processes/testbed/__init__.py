@@ -6,7 +6,7 @@ sends a tone, so a listener's output and a recording show who was heard.
 
 from .audio import find_tone_intervals
 from .cluster import CONTROLS, ONE_SITE, RECORDERS, RELAYS, Cluster
-from .ctl import PASSWORD, select_events
+from .ctl import HOST_LOAD_PROBLEMS, PASSWORD, select_events
 from .headset import Headset
 from .network import run_shell
 from .scenario import get_case, run_scenario
@@ -14,6 +14,7 @@ from .timing import format_time, parse_time, require, wait_until
 
 __all__ = [
     "CONTROLS",
+    "HOST_LOAD_PROBLEMS",
     "ONE_SITE",
     "PASSWORD",
     "RECORDERS",

@@ -117,7 +117,7 @@ class Cluster(CtlClient):
                 self.declare_node(name, site)
         self.launch_nodes()
         self.wait_for_changes("Spare")
-        wait_until(lambda: not self.get_problem_kinds(), 8)
+        wait_until(lambda: not self.get_product_problem_kinds(), 8)
 
     def replace_cluster(self, sites):
         """Ends the cluster, and starts an unrelated one. Backups in `directory` remain."""

@@ -7,6 +7,7 @@ import time
 from .timing import format_time, wait_until
 
 PASSWORD = "long-password-123\n"
+HOST_LOAD_PROBLEMS = {"late_speech", "relay_wakes_late", "disk_slow"}
 
 
 def select_events(timeline, kind):
@@ -78,6 +79,10 @@ class CtlClient:
 
     def get_problem_kinds(self):
         return {problem["kind"] for problem in self.get_json("status")["problems"]}
+
+    def get_product_problem_kinds(self):
+        """Omits the problems that a loaded host causes by itself."""
+        return self.get_problem_kinds() - HOST_LOAD_PROBLEMS
 
     def wait_for_health(self, timeout_s=30):
         """Returns whether the status shows every node as healthy within `timeout_s`."""

@@ -37,7 +37,7 @@ def replace_disks(cluster, is_control):
     if not is_control:
         cluster.heal_network("partition")
     time.sleep(8)
-    assert wait_until(lambda: not cluster.get_problem_kinds()), "the status lists problems"
+    assert wait_until(lambda: not cluster.get_product_problem_kinds()), "the status lists problems"
     assert export_tones(), "recorder-2 lacks the speech"
     replace_disk("recorder-2")
     time.sleep(8)

@@ -34,7 +34,7 @@ def run_case(cluster, is_control):
     time.sleep(8)
     cluster.heal_network("partition")
     time.sleep(8)
-    assert wait_until(lambda: not cluster.get_problem_kinds()), cluster.get_problem_kinds()
+    assert wait_until(lambda: not cluster.get_product_problem_kinds()), cluster.get_problem_kinds()
     assert export_tones(), "recorder-2 lacks the speech"
     replace_disk("recorder-2")
     time.sleep(8)

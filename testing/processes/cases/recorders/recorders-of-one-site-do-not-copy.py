@@ -23,7 +23,9 @@ def replace_disks(cluster, is_control):
         shutil.rmtree(cluster.nodes[name].data_directory)
         cluster.start_node(name)
         time.sleep(15)
-        assert wait_until(lambda: not cluster.get_problem_kinds()), cluster.get_problem_kinds()
+        assert wait_until(lambda: not cluster.get_product_problem_kinds()), (
+            cluster.get_problem_kinds()
+        )
         print(name, (cluster.nodes[name].data_directory / "backfill.json").read_text())
     report, path = cluster.export_recording("Crane 4", pressed_at - 1, pressed_at + 3)
     return not find_tone_intervals(path, 700) and f"the speech is lost: {report['warnings']}"

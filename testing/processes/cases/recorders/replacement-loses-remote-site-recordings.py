@@ -15,7 +15,6 @@ SITES = {
     "east": ["relay-5", "relay-6"],
     "west": ["relay-7", "relay-8"],
 }
-HOST_LOAD_PROBLEMS = {"late_speech", "relay_wakes_late", "disk_slow"}
 
 
 def replace_recorders(cluster, is_control):
@@ -40,7 +39,7 @@ def replace_recorders(cluster, is_control):
         path = cluster.nodes[name].data_directory / "backfill.json"
         assert wait_until(lambda path=path: path.exists() and "complete" in path.read_text())
         time.sleep(5)
-        assert wait_until(lambda: not cluster.get_problem_kinds() - HOST_LOAD_PROBLEMS)
+        assert wait_until(lambda: not cluster.get_product_problem_kinds())
     for index in range(1, 5):
         print(f"recorder-{index}:", cluster.verify_store(f"recorder-{index}").stdout.strip())
     report, path = cluster.export_recording(*interval, "after.wav")

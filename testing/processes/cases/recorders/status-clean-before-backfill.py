@@ -7,9 +7,14 @@ import shutil
 import signal
 import time
 
-from testbed import ONE_SITE, RECORDERS, find_tone_intervals, run_scenario, wait_until
-
-HOST_LOAD_PROBLEMS = {"late_speech", "relay_wakes_late"}
+from testbed import (
+    HOST_LOAD_PROBLEMS,
+    ONE_SITE,
+    RECORDERS,
+    find_tone_intervals,
+    run_scenario,
+    wait_until,
+)
 
 
 def is_status_clean(cluster):

@@ -7,9 +7,14 @@ long outage does.
 import shutil
 import time
 
-from testbed import ONE_SITE, RELAYS, find_tone_intervals, run_scenario, wait_until
-
-HOST_LOAD_PROBLEMS = {"late_speech", "relay_wakes_late", "disk_slow"}
+from testbed import (
+    HOST_LOAD_PROBLEMS,
+    ONE_SITE,
+    RELAYS,
+    find_tone_intervals,
+    run_scenario,
+    wait_until,
+)
 
 
 def replace_partner_disk(cluster, is_control):

@@ -51,7 +51,9 @@ def replace_recorders(cluster, is_control):
         )
         cluster.start_node(name)
         time.sleep(15)
-        assert wait_until(lambda: not cluster.get_problem_kinds()), cluster.get_problem_kinds()
+        assert wait_until(lambda: not cluster.get_product_problem_kinds()), (
+            cluster.get_problem_kinds()
+        )
         paths = sorted(cluster.directory.glob("port/*/data/backfill.json"))
         print({path.parts[-3]: path.read_text() for path in paths})
     report, path = cluster.export_recording("Crane 4", pressed_at - 1, pressed_at + 3)

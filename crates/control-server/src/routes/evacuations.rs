@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use quayvox_api::types::*;
 use quayvox_control::{EvacuationRequest, Mark};
+use quayvox_protocol::distribution::RULES_VERSION;
 use quayvox_protocol::evacuation::EvacuationId;
 use quayvox_routing::{Role, SiteId, UserId, fold_name};
 use tokio::task::block_in_place;
@@ -66,12 +67,14 @@ fn build_status(caller: &Caller, site: SiteId, id: Option<&str>) -> HttpResult<E
 
 /// Refuses if this node hears nobody, so that the client asks another.
 fn require_connection(state: &NodeState) -> HttpResult<()> {
-    let mut relays = state.get_topology().iter_nodes(Role::Relay);
-    if state.accepts_requests || relays.any(|relay| state.soft.get_relay_report(relay.id).is_some())
-    {
-        return Ok(());
-    }
-    let message = "this control node reaches no relay and no majority; use another control node";
+    let relays = state.get_topology().iter_nodes(Role::Relay);
+    let reports = relays.filter_map(|relay| state.soft.get_relay_report(relay.id));
+    let message = match reports.map(|report| report.rules_version).max() {
+        Some(RULES_VERSION..) => return Ok(()),
+        None if state.accepts_requests => return Ok(()),
+        Some(_) => "an evacuation needs relays of 0.3.0 or later, and none is reachable",
+        None => "this control node reaches no relay and no majority; use another control node",
+    };
     Err(HttpError::new(ErrorCode::Refused, message))
 }
 
@@ -83,8 +86,7 @@ async fn submit_request(
 ) -> HttpResult<()> {
     let control = &caller.server.control;
     control.send_input(Input::Evacuation { actor: caller.actor.clone(), request });
-    let message =
-        "no relay confirmed the request; check that the relays run 0.3.0 or later, and try again";
+    let message = "no relay confirmed the request; check the status, and try again";
     let result = tokio::time::timeout(CONFIRMATION_TIMEOUT, control.wait_until(is_confirmed)).await;
     result.map_err(|_| HttpError::new(ErrorCode::Unknown, message))
 }

@@ -16,7 +16,7 @@ A control node checks the account's right, signs the order, and sends it to its 
 | **Drop it after 3 s, and refuse it on a node that hears nobody** | Kept. The caller has an error after 1.5 s, and `ctl` tries the next node |
 
 The id is a hash of the actor and the request's key, so each node derives the same one. A retry on another node starts no second evacuation, and a late one finds the all-clear.
-An all-clear from the console names what its dialog showed, so it cannot end a real evacuation that began during the drill.
+An all-clear stores a hash of its key, because at first a repeated `ctl evacuation end --key` ended a later evacuation. One from the console names what its dialog showed, so it cannot end a real evacuation that began during the drill.
 
 Two sides of a partition can each start one. They are one incident: records of one kind that are both active, or that one order ended. Overlapping times were the first idea,
 but two nodes' clocks would then let a confirmation of the previous evacuation count in the next.

@@ -83,6 +83,9 @@ pub struct EvacuationStatus {
     pub active: bool,
     /// This control node hears a relay of the site. Otherwise the roll call is not current.
     pub site_reachable: bool,
+    /// Only in the answer to an all-clear: whether it, or an earlier attempt with its key, ended anything.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_ended: Option<bool>,
     /// The requested one, or else the active one, or else the last.
     pub evacuation: Option<Evacuation>,
     /// By their wearer or by a dispatcher; sorted by name.
@@ -117,7 +120,7 @@ pub struct EvacuationStart {
     pub site: String,
     #[serde(default)]
     pub drill: bool,
-    /// A repetition with the same key starts nothing, even after the all-clear.
+    /// A repetition with the same key starts nothing. After the all-clear, it is a conflict.
     pub key: Option<String>,
 }
 
@@ -127,6 +130,8 @@ pub struct EvacuationEnd {
     pub site: String,
     /// A conflict if this is a drill and a real evacuation is active, and no effect if it has ended.
     pub id: Option<String>,
+    /// A repetition with the same key ends no later evacuation.
+    pub key: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -173,6 +178,8 @@ pub struct SiteAssets {
     pub message_duration_ms: Option<u64>,
     /// How many of the site's relays have the current message.
     pub updated_relay_count: usize,
+    /// How many have a later one, which a rebuild of the control group has lost. Devices play that.
+    pub ahead_relay_count: usize,
     pub relay_count: usize,
     /// Changes with each upload; absent if the site has no plan.
     pub image_version: Option<u64>,

@@ -109,11 +109,23 @@ export function createPreparationPanel(site, image, refreshAssets) {
   };
 
   /** @param {SiteAssets} assets */
-  function renderAssets({ message_duration_ms, updated_relay_count, relay_count, image_version, places }) {
+  function renderAssets({
+    message_duration_ms,
+    updated_relay_count,
+    ahead_relay_count,
+    relay_count,
+    image_version,
+    places,
+  }) {
     const messageText = message_duration_ms
       ? `The stored message lasts ${(message_duration_ms / 1000).toFixed(1)} s.`
       : "No message is stored, so devices sound a tone.";
-    setText(messageState, `${messageText} ${updated_relay_count} of ${relay_count} relays are up to date.`);
+    setText(
+      messageState,
+      ahead_relay_count
+        ? "The site plays a message that the control group has lost. Upload one again."
+        : `${messageText} ${updated_relay_count} of ${relay_count} relays are up to date.`,
+    );
     const [names, positionedCount] = [Object.keys(places), Object.values(places).filter(Boolean).length];
     const placeText = names.length
       ? `${positionedCount} of ${names.length} places have a position.`

@@ -13,6 +13,7 @@ import { isSafe } from "./roll_call_stream.js";
  * @typedef {object} SiteAssets
  * @property {number | null} message_duration_ms
  * @property {number} updated_relay_count
+ * @property {number} ahead_relay_count
  * @property {number} relay_count
  * @property {number | null} image_version
  * @property {Record<string, number[] | null>} places

@@ -99,7 +99,11 @@ impl<'a> Incident<'a> {
         }
         // Later, a restore may have given the id to somebody else.
         let user = state.snapshot.users.get(&id).filter(|_| self.is_active());
-        let live_rows = rows.iter().filter(|row| self.is_active() && row.entry.subject != 0);
+        // A pooled device says nothing about a holder who has handed it on.
+        let live_rows = rows.iter().filter(|row| {
+            let subject = UserId(row.entry.subject);
+            self.is_active() && (subject == id || state.snapshot.get_acting_user(subject) == id)
+        });
         let (mut online, time_ms) = (false, state.clock.get_time().as_millisecond());
         for row in live_rows {
             let (subject, headset) = (UserId(row.entry.subject), HeadsetId(row.entry.headset));
@@ -187,6 +191,7 @@ impl NodeState {
             site: self.get_site_name(site),
             active: incident.is_some_and(Incident::is_active),
             site_reachable: self.hears_site(site),
+            has_ended: None,
             evacuation: incident.map(|incident| incident.describe(self)),
             confirmed,
             unconfirmed: entries,

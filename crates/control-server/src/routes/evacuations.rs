@@ -78,6 +78,13 @@ fn require_connection(state: &NodeState) -> HttpResult<()> {
     Err(HttpError::new(ErrorCode::Refused, message))
 }
 
+/// Each control node derives the same value from a key.
+fn digest_request(caller: &Caller, key: &str, is_drill: bool) -> u64 {
+    let text = serde_json::to_vec(&(&caller.actor, key, is_drill)).expect("it has no map");
+    let digest = ring::digest::digest(&ring::digest::SHA256, &text);
+    u64::from_be_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes"))
+}
+
 /// `Ok` means that a relay's disk or the log has the request.
 async fn submit_request(
     caller: &Caller,
@@ -151,12 +158,8 @@ async fn start_evacuation(
     let state = caller.get_state();
     let (site, is_drill) = (authorize_site(&caller, &state, &request.site)?, request.drill);
     require_connection(&state)?;
-    // Each control node derives the same id from a key.
-    let nonce = request.key.map_or_else(rand::random, |key| {
-        let text = serde_json::to_vec(&(&caller.actor, key, is_drill)).expect("it has no map");
-        let digest = ring::digest::digest(&ring::digest::SHA256, &text);
-        u64::from_be_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes"))
-    });
+    let nonce =
+        request.key.map_or_else(rand::random, |key| digest_request(&caller, &key, is_drill));
     let id = EvacuationId { site: site.0, nonce };
     let is_confirmed = |state: &NodeState| {
         let latest = Incident::find(state, site, None).filter(Incident::is_active);
@@ -164,7 +167,12 @@ async fn start_evacuation(
             || latest.is_some_and(|active| is_drill || !active.is_drill())
     };
     submit_request(&caller, EvacuationRequest::Start { id, is_drill }, is_confirmed).await?;
-    Ok(Json(build_status(&caller, site, None)?))
+    let status = build_status(&caller, site, None)?;
+    if !status.active {
+        let message = "the evacuation that this key started has ended; use a new key";
+        return Err(HttpError::new(ErrorCode::Conflict, message));
+    }
+    Ok(Json(status))
 }
 
 /// Give the all-clear, which ends each active evacuation of a site
@@ -179,7 +187,12 @@ async fn end_evacuation(
     require_connection(&state)?;
     let mut active = Incident::collect_at_site(&state, site);
     active.retain(Incident::is_active);
+    let request_digest = request.key.map(|key| digest_request(&caller, &key, false));
+    let records = state.known_evacuations.collect_site_records(site).into_iter();
+    let mut digests = records.filter_map(|record| record.evacuation.end.as_ref()?.request_digest);
+    let is_repetition = digests.any(|digest| Some(digest) == request_digest);
     match find_incident(&state, site, request.id.as_deref())? {
+        _ if is_repetition => active.clear(),
         Some(named) if !named.is_active() => active.clear(),
         Some(named) if named.is_drill() && active.len() > 1 => {
             let message = "a real evacuation has started during this drill; end that one instead";
@@ -192,8 +205,14 @@ async fn end_evacuation(
         let mut records = ids.iter().filter_map(|id| state.known_evacuations.get_record(*id));
         records.all(|record| !record.evacuation.is_active())
     };
-    submit_request(&caller, EvacuationRequest::End { ids: ids.clone() }, is_confirmed).await?;
-    Ok(Json(build_status(&caller, site, None)?))
+    submit_request(
+        &caller,
+        EvacuationRequest::End { ids: ids.clone(), request_digest },
+        is_confirmed,
+    )
+    .await?;
+    let has_ended = Some(is_repetition || !ids.is_empty());
+    Ok(Json(EvacuationStatus { has_ended, ..build_status(&caller, site, None)? }))
 }
 
 /// Returns the marks of `request` that change anything.

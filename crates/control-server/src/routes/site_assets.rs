@@ -53,6 +53,10 @@ fn describe_assets(state: &NodeState, site: SiteId) -> SiteAssets {
     let frame_count = record.message.frames.len() as u64;
     SiteAssets {
         message_duration_ms: (frame_count > 0).then_some(frame_count * FRAME_DURATION_MS),
+        ahead_relay_count: versions
+            .clone()
+            .filter(|version| *version > record.message_version)
+            .count(),
         updated_relay_count: versions.filter(|version| *version == record.message_version).count(),
         relay_count: reports.len(),
         image_version: (!record.image.data.is_empty()).then_some(record.image_version),

@@ -41,6 +41,7 @@ pub enum EvacuationRequest {
     /// Has no effect on those that are unknown or have ended.
     End {
         ids: Vec<EvacuationId>,
+        request_digest: Option<u64>,
     },
     Mark {
         id: EvacuationId,
@@ -97,7 +98,7 @@ impl EvacuationRecorder {
         actor: &str,
         request: EvacuationRequest,
     ) {
-        let order = EvacuationOrder::new(actor, None, time_ms);
+        let mut order = EvacuationOrder::new(actor, None, time_ms);
         let keyring = control.get_keyring();
         let updates = match request {
             EvacuationRequest::Start { id, is_drill } => {
@@ -114,7 +115,8 @@ impl EvacuationRecorder {
                     is_needed.then(|| table.create_evacuation(id, is_drill, order, keyring));
                 Vec::from_iter(start.map(|start| build_update(control, start)))
             }
-            EvacuationRequest::End { ids } => {
+            EvacuationRequest::End { ids, request_digest } => {
+                order.request_digest = request_digest;
                 let records = ids.into_iter().filter_map(|id| self.known.get_record(id));
                 let active = records.filter(|record| record.evacuation.is_active());
                 let ends = active.map(|record| record.evacuation.sign_end(order.clone(), keyring));
@@ -245,7 +247,7 @@ impl EvacuationRecorder {
         entries: impl Iterator<Item = RollCallEntry>,
     ) -> Option<EvacuationUpdate> {
         let (record, snapshot) = (self.known.get_record(id)?, &control.get_state().snapshot);
-        let rows = entries.map(|entry| RollCallRow::new(entry, snapshot));
+        let rows = entries.map(|entry| record.build_row(entry, snapshot));
         let rows = Vec::from_iter(rows.filter(|row| !record.covers_row(row)));
         (!rows.is_empty()).then(|| record.build_update(rows))
     }

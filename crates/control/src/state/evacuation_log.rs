@@ -72,7 +72,7 @@ pub struct RollCallRow {
 }
 
 impl RollCallRow {
-    pub fn new(entry: RollCallEntry, snapshot: &Snapshot) -> Self {
+    fn new(entry: RollCallEntry, snapshot: &Snapshot) -> Self {
         let [user, subject] = [entry.user, entry.subject].map(|id| snapshot.users.get(&UserId(id)));
         let device = subject.filter(|subject| subject.kind == UserKind::Device);
         Self {
@@ -121,6 +121,17 @@ impl EvacuationRecord {
     pub fn build_update(&self, rows: Vec<RollCallRow>) -> EvacuationUpdate {
         let Self { evacuation, site_name, .. } = self;
         EvacuationUpdate { evacuation: evacuation.clone(), site_name: site_name.clone(), rows }
+    }
+
+    /// A removed user keeps the name of an earlier row.
+    pub fn build_row(&self, entry: RollCallEntry, snapshot: &Snapshot) -> RollCallRow {
+        let user = entry.user;
+        let mut row = RollCallRow::new(entry, snapshot);
+        if row.name.is_empty() {
+            let rows = self.rows.range((user, 0, 0)..=(user, u32::MAX, u32::MAX));
+            row.name = rows.map(|(_, known)| &known.name).max().cloned().unwrap_or_default();
+        }
+        row
     }
 
     /// Returns whether `row` would add nothing.

@@ -147,7 +147,7 @@ fn orders_without_a_majority_are_audited_once_it_returns() {
     for request in [
         EvacuationRequest::Start { id, is_drill: true },
         EvacuationRequest::Mark { id, marks },
-        EvacuationRequest::End { ids: vec![id] },
+        EvacuationRequest::End { ids: vec![id], request_digest: None },
     ] {
         fixture.submit_request(request);
         fixture.echo_orders();

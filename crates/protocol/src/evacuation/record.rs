@@ -44,12 +44,15 @@ pub struct EvacuationOrder {
     pub time_ms: i64,
     #[prost(message, optional, tag = "4")]
     signature: Option<Signature>,
+    /// Identifies the API request of an all-clear, so that its repetition ends no later evacuation.
+    #[prost(fixed64, optional, tag = "220")]
+    pub request_digest: Option<u64>,
 }
 
 impl EvacuationOrder {
     /// Returns an unsigned order.
     pub fn new(name: &str, user: Option<u32>, time_ms: i64) -> Self {
-        Self { name: name.into(), user, time_ms, signature: None }
+        Self { name: name.into(), user, time_ms, ..Self::default() }
     }
 }
 

@@ -13,7 +13,9 @@ pub async fn send_order(client: Client, site: String, key: Option<String>) {
             "/v1/evacuations/start",
             &EvacuationStart { site, drill: false, key },
         ),
-        None => Request::post_json("/v1/evacuations/end", &EvacuationEnd { site, id: None }),
+        None => {
+            Request::post_json("/v1/evacuations/end", &EvacuationEnd { site, id: None, key: None })
+        }
     };
     let _result = client.fetch_json::<serde_json::Value>(request).await;
 }

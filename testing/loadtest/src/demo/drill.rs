@@ -58,7 +58,7 @@ pub fn run_drill(config: ClientConfig, site: String) -> anyhow::Result<()> {
             client.fetch_json(Request::post_json("/v1/evacuations/start", &start)).await?;
         if let Some(drill) = status.evacuation.filter(|evacuation| evacuation.drill) {
             tokio::time::sleep(DRILL_DURATION).await;
-            let end = EvacuationEnd { site, id: Some(drill.id) };
+            let end = EvacuationEnd { site, id: Some(drill.id), key: None };
             client.send_request(Request::post_json("/v1/evacuations/end", &end)).await?;
         }
         Ok(())

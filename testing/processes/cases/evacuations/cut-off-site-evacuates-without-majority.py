@@ -50,6 +50,11 @@ def run_test(cluster, _):
         lambda: "warning" in cluster.run_ctl(*status_command, node="control-2").stderr
     ):
         return "the other side does not warn that the site is cut off"
+    if (
+        "nothing was ended"
+        not in cluster.try_ctl("evacuation", "end", "north", node="control-2").stderr
+    ):
+        return "the other side reports an all-clear that it did not give"
     # `ctl` prefers the majority, and must find the node that hears the site.
     if failure := check_states(cluster, "north", expected, "through all nodes"):
         return failure

@@ -1,8 +1,8 @@
 """An evacuation and its roll call survive a reboot of every node, a rename, and the restore of an
 earlier backup. A backup from its middle does not start it again, nor does a repeated request."""
 
-from testbed import require, run_scenario
-from testbed.roll_call import check_states
+from testbed import require, run_scenario, wait_until
+from testbed.roll_call import check_states, get_states
 
 
 def is_active(cluster):
@@ -41,13 +41,25 @@ def run_test(cluster, _):
     if bo.find_events("evacuation_ended") or not is_active(cluster):
         return "the evacuation ended with no all-clear"
 
-    cluster.run_ctl("evacuation", "end", "north")
+    end = ["evacuation", "end", "north", "--key", "all-clear"]
+    cluster.run_ctl(*end)
     bo.require_event("evacuation_ended")
     cluster.run_ctl("restore", "during.backup", "--confirm")
-    cluster.run_ctl(*start)
+    if "use a new key" not in cluster.try_ctl(*start).stderr:
+        return "a repeated start reports success after its all-clear"
     require(lambda: cluster.try_changes("Probe"), "the restore is complete")
     if is_active(cluster) or len(bo.find_events("evacuation_started")) != 1:
         return "the evacuation started again"
+
+    cluster.run_ctl("evacuation", "start", "north")
+    require(lambda: "Late" in get_states(cluster, "north"), "Late is listed")
+    cluster.run_ctl("user", "remove", "Late", "--confirm")
+    cluster.run_ctl("evacuation", "mark-safe", "north", "Late")
+    cluster.run_ctl(*end)
+    if not is_active(cluster):
+        return "a repeated all-clear ended a later evacuation"
+    if not wait_until(lambda: 'mark "Late"' in cluster.run_ctl("audit", "--administration").stdout):
+        return "the audit log does not name the removed user who was marked"
 
 
 run_scenario(run_test)

@@ -3,7 +3,7 @@ and a headset that fell silent. It omits whoever is off shift or at another site
 
 import csv
 
-from testbed import require, run_scenario
+from testbed import require, run_scenario, wait_until
 from testbed.roll_call import check_states, list_audit_verbs
 
 
@@ -44,6 +44,11 @@ def run_test(cluster, _):
     if entry["name"] != "=Silent" or entry["online"] or not entry["last_seen"]:
         return f"the first unconfirmed entry is {entry}"
 
+    cluster.run_ctl("device", "sign-out", "Rack 2", "--confirm")
+    if not wait_until(
+        lambda: not cluster.get_json("evacuation", "status", "north")["confirmed"][0]["online"]
+    ):
+        return "a holder who has returned the device is still online"
     cluster.run_ctl("evacuation", "mark-safe", "north", "=silent")
     cluster.run_ctl("evacuation", "end", "north")
     visitor.require_event("evacuation_ended")

@@ -1,5 +1,6 @@
 """An uploaded message reaches each relay of its site, also one with a new disk, and a headset plays
-it. A bad file gets an error, and changes nothing."""
+it. A bad file gets an error, and changes nothing.
+A control group that has lost the message says so."""
 
 import time
 import wave
@@ -17,6 +18,7 @@ def run_test(cluster, _):
     with wave.open(str(cluster.directory / "message.wav"), "wb") as file:
         file.setparams((1, 2, 48_000, 0, "NONE", ""))
         file.writeframes(generate_tone(MESSAGE.frequency_hz, 48_000))
+    cluster.run_ctl("backup", "--output", "before.backup")
     cluster.run_ctl("evacuation", "message", "north", "message.wav")
     truncated = (cluster.directory / "message.wav").read_bytes()[:50_000]
     for contents, cause in [(b"name,site\n", "is not WAV"), (truncated, "incomplete")]:
@@ -38,6 +40,17 @@ def run_test(cluster, _):
     cluster.run_ctl("evacuation", "start", "north")
     if not wait_until(lambda: anna.measure_audible_s(MESSAGE, start, time.time()) > 0.5, 60, 0.5):
         return "the headset did not play the message"
+
+    for node in cluster.controls:
+        node.kill_process()
+        node.erase_disk()
+        node.run_program("--restore-disk", "before.backup")
+    for node in cluster.controls:
+        node.start_process()
+    if not wait_until(
+        lambda: "has lost" in cluster.try_ctl("evacuation", "message", "north").stdout
+    ):
+        return "the rebuilt control group does not report the relays' message"
 
 
 run_scenario(run_test)

@@ -131,7 +131,7 @@ impl Program for ControlProgram {
                         id: EvacuationId { site, nonce },
                         is_drill: false,
                     },
-                    None => EvacuationRequest::End { ids },
+                    None => EvacuationRequest::End { ids, request_digest: None },
                 };
                 let times = (shell.clock.to_local(now), self.get_wall_time_ms(now));
                 self.evacuations.submit_request(&mut self.control, times, "admin", request);

@@ -119,12 +119,20 @@ pub async fn run_command(command: EvacuationCommand, context: &Context) -> anyho
             )
         }
         EvacuationCommand::End { site } => {
-            let request =
-                Request::post_json("/v1/evacuations/end", &EvacuationEnd { site, id: None });
-            context.print_value(
-                &fetch_status(context, request.allow_minority()).await?.1,
-                format_summary,
-            )
+            let end = EvacuationEnd { site, id: None, key: Some(key) };
+            let request = Request::post_json("/v1/evacuations/end", &end);
+            let (_, status) = fetch_status(context, request.allow_minority()).await?;
+            if status.has_ended == Some(true) {
+                return context.print_value(&status, format_summary);
+            }
+            anyhow::ensure!(
+                status.site_reachable,
+                "nothing was ended: no reachable control node knows an active evacuation of {:?}",
+                status.site
+            );
+            context.print_value(&status, |status| {
+                format!("no evacuation is active at {}", status.site)
+            })
         }
         EvacuationCommand::Status { site, id, output } => {
             let query = EvacuationQuery { site, id, time_zone: None };
@@ -258,6 +266,9 @@ fn format_evacuations(evacuations: &[Evacuation]) -> String {
 
 fn format_message(assets: &SiteAssets) -> String {
     let SiteAssets { site, updated_relay_count, relay_count, .. } = assets;
+    if assets.ahead_relay_count > 0 {
+        return format!("{site} plays a message that the control group has lost; upload one again");
+    }
     let message = match assets.message_duration_ms {
         Some(duration_ms) => format!("a message of {:.1} s", duration_ms as f64 / 1000.0),
         None => "no message, so devices sound a tone".into(),

@@ -74,3 +74,4 @@ Lowering it for every frame would hide the evacuation behind an open microphone 
 - A device that moves between sites with its sessions intact took 29 and 35 s to notice, because its best round trip covers up to 64 pings. That is unchanged.
 - **Open:** the dispatcher's voice makes all 30 devices of a cell listeners. With 2% or 5% loss, the cell is then overloaded, and other speech is late too ([results](../docs/results.md#evacuation)).
   The probable cause is repair for 30 listeners at once. Less repair on that channel was not tried.
+- Confirmations were spread over 400 ms, so a wearer who confirmed and powered off at once stayed unconfirmed. The spread had no measurable gain, and was removed.

@@ -15,8 +15,6 @@ use crate::connection::send_message;
 /// until the relays' messages have passed, and are then spread.
 const REPORT_DELAYS: std::ops::Range<Duration> =
     Duration::from_millis(700)..Duration::from_millis(2200);
-/// A crew confirms at once when a dispatcher tells it to.
-const CONFIRMATION_DELAYS: std::ops::Range<Duration> = Duration::ZERO..Duration::from_millis(400);
 /// Until the wearer confirms, new coordinates are reported this often.
 const POSITION_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -71,7 +69,8 @@ impl Headset {
                 continue;
             };
             if has_changed && is_confirmed {
-                reporter.due_at = Some(now + self.rng.random_range(CONFIRMATION_DELAYS));
+                // The wearer may sign out or power off next.
+                reporter.due_at = Some(now);
             }
             let due_at =
                 *reporter.due_at.get_or_insert_with(|| now + self.rng.random_range(REPORT_DELAYS));

@@ -363,7 +363,6 @@ fn each_holder_of_a_pooled_device_confirms_in_person() {
     testbed.clients[device].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
     start_evacuation(&mut testbed, NORTH);
     testbed.clients[device].engine.confirm_evacuation(testbed.now).unwrap();
-    testbed.advance_millis(1000);
     testbed.clients[device].engine.sign_in(testbed.now, "badge-of-ben").unwrap();
     testbed.advance_millis(4000);
     let entries = collect_roll_call(&testbed);

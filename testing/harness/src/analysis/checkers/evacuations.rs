@@ -185,10 +185,23 @@ fn check_log(
 ) {
     let history = index.history;
     let Some(log) = &history.logged_evacuations else { return };
-    let confirming =
-        headsets.iter().filter(|headset| !headset.record.evacuations.confirmations.is_empty());
-    let confirming_users = BTreeSet::from_iter(confirming.map(|headset| headset.spec.id));
     for logged in log {
+        let soundings = headsets.iter().flat_map(|headset| &headset.record.evacuations.soundings);
+        let first_sounded_at = (soundings.filter(|sounding| sounding.id == logged.id))
+            .map(|sounding| sounding.interval.start)
+            .min();
+        // One confirmation covers concurrent evacuations, but not a later one.
+        let confirming = headsets.iter().filter(|headset| {
+            let record = &headset.record.evacuations;
+            record.confirmations.iter().any(|confirmed_at| {
+                !record.soundings.iter().any(|sounding| {
+                    sounding.has_ended
+                        && sounding.interval.contains(*confirmed_at)
+                        && first_sounded_at.is_some_and(|time| sounding.interval.end < time)
+                })
+            })
+        });
+        let confirming_users = BTreeSet::from_iter(confirming.map(|headset| headset.spec.id));
         for user in logged.confirmed_users.iter().filter(|user| !confirming_users.contains(user)) {
             report(format!(
                 "the roll call of {} has a confirmation that user {user} never made",

@@ -44,6 +44,8 @@ The other tests concern only consoles (their sessions, sites and shared selectio
 - **One log entry** adds the user, the membership and the token, so no failure leaves a guest without a link.
 - **Expiry is in the routes,** not in the certificate. A certificate is checked only at a handshake, so its expiry would not end an open session. Each relay compares the user's expiry with its
   wall clock once a second, and the leader removes the user by the cluster's time. A relay whose clock is behind serves a guest for that much longer only while no majority exists.
+- **Expiry waits for danger.** Tried on a real page, the first rule cut a guest off in the middle of its own emergency, and before it could confirm an evacuation. The delay has a bound, so that a
+  guest cannot keep access by raising emergencies. Its cost: with no majority, a guest who expired within that bound can attach again during an evacuation.
 - **A restore** gives expiry 0 to each temporary user that the running cluster lacks. Without that, `--revive-removed-users` returned an ended guest's phone.
 - **A guest's client is untrusted.** Reading each message that a headset can send showed that `OfferAlert` with another user's id raises an emergency in that name, and returns the name.
   Staff need that to carry their crew's alerts between relays; a guest is in no crew, so relays ignore it.

@@ -89,7 +89,11 @@ pub async fn expire_routes(server: Arc<Server>) {
         let time_ms = server.control.get_time().as_millisecond();
         let endings = state.derive_voice_endings(time_ms);
         let voices = (!endings.is_empty()).then_some(Command::EndVoices(()));
-        let changes = calls.into_iter().chain(state.derive_expired_removals(time_ms));
+        let removals = state.derive_expired_removals(time_ms, |user| {
+            !state.list_evacuations(true).is_empty()
+                || crate::people::collect_emergency_senders(&state).contains(&user)
+        });
+        let changes = calls.into_iter().chain(removals);
         for command in changes.map(Command::Change).chain(voices) {
             let request = Request::new(quayvox_api::generate_key(), command);
             let request = Request { actor: ACTOR.into(), ..request };

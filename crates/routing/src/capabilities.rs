@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::*;
 
+const MAX_EXPIRY_DELAY_MS: i64 = 4 * 3_600_000;
+
 /// A stored set of [`Capabilities`]. A headset gets its profile at enrolment, and keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, prost::Enumeration)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -48,7 +50,7 @@ pub struct Capabilities {
     pub is_enrollable: bool,
     /// It can call anyone by name, and so learn who exists. Without this it can call only dispatch.
     pub sees_directory: bool,
-    /// Its user has at most one channel and one headset, and keeps its name.
+    /// Its user has at most one channel and one headset, keeps its name, and never speaks with priority.
     pub is_confined: bool,
 }
 
@@ -133,6 +135,14 @@ impl User {
     /// `time_ms` is the cluster's time, in Unix milliseconds.
     pub fn has_expired(&self, time_ms: i64) -> bool {
         self.expires_at_ms.is_some_and(|expires_at_ms| time_ms >= expires_at_ms)
+    }
+
+    /// Like [`Self::has_expired`], but a wearer keeps access for a limited time while `is_in_danger`:
+    /// during its own emergency, or an evacuation.
+    pub fn has_access_ended(&self, time_ms: i64, is_in_danger: impl FnOnce() -> bool) -> bool {
+        self.has_expired(time_ms)
+            && (self.has_expired(time_ms - MAX_EXPIRY_DELAY_MS)
+                || !(self.get_capabilities().is_worn && is_in_danger()))
     }
 }
 

@@ -244,7 +244,8 @@ async fn enrol_headset(
     }
     let random_id = u32::from_be_bytes(derive_from_request(&server, "headset id", &request));
     let find_subject = |snapshot: &Snapshot, token: &control::EnrolmentToken| {
-        let user = snapshot.users.get(&UserId(token.user?))?.clone();
+        // Only a page is told its profile.
+        let user = snapshot.users.get(&UserId(token.user.filter(|_| !token.is_for_page)?))?.clone();
         let headset = choose_headset_id(random_id, &user.headsets);
         Some((Identity::Headset { user: user.id, headset }, (user, headset)))
     };

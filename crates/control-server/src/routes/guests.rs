@@ -29,7 +29,7 @@ async fn list_guests(
     let time_ms = caller.server.control.get_time().as_millisecond();
     let guests = state.snapshot.iter_external_users().filter(|user| {
         user.profile == Profile::Guest
-            && !user.has_expired(time_ms)
+            && !user.has_access_ended(time_ms, || true)
             && is_match(&user.name, user.site)
     });
     let mut guests = Vec::from_iter(guests.map(|guest| describe_guest(&state, guest)));

@@ -81,6 +81,15 @@ async fn create_page_link(
     let state = caller.read_state().await?;
     let user = require_user(&state.snapshot, &user)?;
     caller.authorize_user(&state.snapshot, &user.name)?;
+    if user.get_capabilities().is_confined
+        && !user.headsets.is_empty()
+        && !state.has_key(&caller.actor, &key)
+    {
+        return Err(HttpError::invalid(format!(
+            "{:?} works on one device, and has one; revoke that first",
+            user.name
+        )));
+    }
     let lifetime_s = lifetime_s.unwrap_or(DEFAULT_TOKEN_LIFETIME_S);
     let expires_at_ms = compute_expiry(&caller.server, lifetime_s, MAX_TOKEN_LIFETIME_S)?;
     let build_command = |secret: RequestSecret| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use quayvox_routing::operation::{AddExternalUser, RemoveUser};
-use quayvox_routing::{Change, Operation, Profile, Snapshot, fold_name};
+use quayvox_routing::{Change, Operation, Profile, Snapshot, UserId, fold_name};
 
 use crate::{ChangeCommand, EnrolmentToken, Rejection, Request, State};
 
@@ -64,8 +64,15 @@ impl State {
     }
 
     /// Returns the change that removes the users who have expired at `time_ms`, if there are any.
-    pub fn derive_expired_removals(&self, time_ms: i64) -> Option<ChangeCommand> {
-        let expired = self.snapshot.iter_external_users().filter(|user| user.has_expired(time_ms));
+    pub fn derive_expired_removals(
+        &self,
+        time_ms: i64,
+        is_in_danger: impl Fn(UserId) -> bool,
+    ) -> Option<ChangeCommand> {
+        let expired = self
+            .snapshot
+            .iter_external_users()
+            .filter(|user| user.has_access_ended(time_ms, || is_in_danger(user.id)));
         let change =
             Change::from_iter(expired.map(|user| RemoveUser { user: user.name.to_string() }));
         // A new user may have the same name by the time that this applies.

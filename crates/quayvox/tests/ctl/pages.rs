@@ -98,6 +98,10 @@ fn a_link_names_a_relay_and_enrols_one_page_which_is_listed_and_revoked() {
     let secret = headset_token.split('-').nth(1).unwrap();
     assert_eq!(redeem_link(&cluster, secret, &request).err(), Some(ErrorCode::Forbidden));
 
+    let unused_token = get_token(&cluster.run_line("user enrol Anna --browser"));
+    let body = json!({"token": headset_token.replace(secret, &unused_token), "certificate_request": request});
+    assert_eq!(cluster.post_json("/v1/enrol/headset", body), Err(ErrorCode::Forbidden));
+
     cluster.run_line("device add Cab7");
     let grant = redeem_with_new_key(&cluster, &cluster.run_line("device enrol Cab7 --browser"));
     assert_eq!(grant.map(|grant| (grant.profile, grant.is_pooled)), Ok((Profile::Page, true)));
@@ -143,6 +147,9 @@ fn a_guest_has_one_device_and_ends_by_removal_or_expiry_even_across_a_restore() 
     assert_eq!(redeem_with_new_key(&cluster, &link).err(), Some(ErrorCode::Forbidden));
     let credentials = cluster.post_json("/v1/credentials", json!({"users": ["Bob (guest)"]}));
     assert_eq!(credentials, Err(ErrorCode::Invalid));
+    let second_link =
+        cluster.post_json("/v1/enrolment-tokens/page", json!({"user": "Bob (guest)"}));
+    assert_eq!(second_link, Err(ErrorCode::Invalid));
 
     cluster.run_line("channel add Quay --site site-1");
     cluster.expect_failure(&format!("guest add Cy --channel Quay --token {token}"), 1, "outside");
@@ -169,6 +176,9 @@ fn a_guest_has_one_device_and_ends_by_removal_or_expiry_even_across_a_restore() 
 fn no_roster_undo_or_schedule_moves_a_guest_or_makes_its_channel_safety_critical() {
     let cluster = start_port();
     cluster.expect_failure("guest add Bob --channel Lift", 1, "safety-critical");
+    cluster.run_line("channel add All --evacuation");
+    cluster.expect_failure("guest add Bob --channel All", 1, "only listen");
+    cluster.run_lines(&["guest add Cy --channel All --listen-only", "guest remove Cy"]);
     cluster.run_line("patch add Gate Lift");
     cluster.expect_failure("guest add Bob --channel Gate", 1, "patched");
     let version = cluster.run_line("patch remove Gate")["version"].take();
@@ -178,6 +188,7 @@ fn no_roster_undo_or_schedule_moves_a_guest_or_makes_its_channel_safety_critical
     cluster.run_line("guest add Bob --channel Gate");
     cluster.expect_failure(&format!("undo {version}"), 1, "Bob (guest)");
     cluster.expect_failure("channel update Gate --safety-critical true", 1, "Bob (guest)");
+    cluster.expect_failure("channel update Gate --priority true", 1, "Bob (guest)");
 
     let write_file = |name, text| std::fs::write(cluster.get_path(name), text).unwrap();
     write_file("lift.csv", "Name,Channel\nBob (guest),Lift");

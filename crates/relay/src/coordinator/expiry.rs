@@ -9,9 +9,13 @@ use super::Coordinator;
 
 impl Coordinator {
     pub(super) fn has_expired(&self, user: UserId) -> bool {
+        let is_in_danger = || {
+            self.evacuations.has_active_evacuation()
+                || self.alert_routes.iter_recipients().any(|(sender, _)| sender == user)
+        };
         let user = self.snapshot.as_ref().and_then(|snapshot| snapshot.users.get(&user));
         user.zip(self.reports.wall_clock_ms)
-            .is_some_and(|(user, time_ms)| user.has_expired(time_ms))
+            .is_some_and(|(user, time_ms)| user.has_access_ended(time_ms, is_in_danger))
     }
 
     pub(super) fn end_expired_sessions(&mut self, now: LocalTime) {

@@ -86,3 +86,17 @@ fn a_guest_offers_only_its_own_alert_and_learns_no_name_from_another() {
         );
     }
 }
+
+#[test]
+fn a_guests_emergency_delays_its_expiry_for_a_limited_time() {
+    let mut cluster = start_with_guest();
+    cluster.headsets[1].refusals.clear();
+    cluster.send_message(1, HeadsetMessage::RaiseAlert(1));
+    cluster.run_for_ms(2000);
+    for (delay_ms, is_refused) in [(0, false), (4 * 3_600_000, true)] {
+        let now = cluster.now;
+        cluster.get_relay(1).set_wall_clock(now, EXPIRY_MS + delay_ms);
+        cluster.run_for_ms(10);
+        assert_eq!(cluster.headsets[1].refusals.contains(&RefusalReason::NotEnrolled), is_refused);
+    }
+}

@@ -80,6 +80,10 @@ impl Snapshot {
         }
         if let Some(safety_critical) = operation.safety_critical {
             self.edit_slice(id).safety_critical = safety_critical;
+        }
+        if [operation.priority, operation.evacuation, operation.safety_critical]
+            .contains(&Some(true))
+        {
             self.check_external_memberships()?;
         }
         Ok(())

@@ -56,8 +56,13 @@ impl Snapshot {
     pub(super) fn check_memberships(&self, id: UserId) -> EditResult {
         let user = &self.users[&id];
         let capabilities = user.get_capabilities();
+        let mut channels = self.iter_user_channels(user);
         if capabilities.is_confined && user.channels.len() > 1 {
             return Err(user.build_confinement_error("has one channel; move it instead"));
+        } else if capabilities.is_confined
+            && channels.any(|channel| channel.priority && channel.speakers.contains_key(&id))
+        {
+            return Err(user.build_confinement_error("may only listen in a priority channel"));
         } else if capabilities.safety_access != SafetyAccess::None {
             return Ok(());
         }
@@ -77,7 +82,7 @@ impl Snapshot {
         }
     }
 
-    /// For a change of a patch, or of the safety-critical flag.
+    /// For a change of a patch, or of a channel's flags.
     pub(super) fn check_external_memberships(&self) -> EditResult {
         self.external_users.iter().try_for_each(|id| self.check_memberships(*id))
     }

@@ -7,8 +7,8 @@ use crate::random::is_in_share;
 use crate::scenario::Scenario;
 
 impl Population {
-    /// A guest or line keeps only its first channel that is not safety-critical, and has one headset. Each
-    /// channel keeps two members.
+    /// A guest or line keeps only its first channel that is neither safety-critical nor priority, and has
+    /// one headset. Each channel keeps two members.
     pub(super) fn assign_profiles(&mut self, scenario: &Scenario) {
         let config = scenario.population;
         for index in 0..self.online_count {
@@ -29,7 +29,8 @@ impl Population {
                 .iter_mut()
                 .filter(|channel| channel.members.iter().any(|member| member.user_index == index)),
         );
-        let kept_index = channels.iter().position(|channel| !channel.safety_critical);
+        let kept_index =
+            channels.iter().position(|channel| !channel.safety_critical && !channel.priority);
         let Some(kept_index) = kept_index else { return false };
         channels.remove(kept_index);
         if self.users[index].dispatcher || channels.iter().any(|channel| channel.members.len() < 3)

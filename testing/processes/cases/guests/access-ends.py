@@ -54,6 +54,19 @@ def check_capabilities(cluster, guest, worker):
     cluster.run_ctl("evacuation", "end", "north")
 
 
+def check_expiry_in_evacuation(cluster, worker):
+    guest, expires_at = add_guest(cluster, "Cy", "10s")
+    guest.start_process()
+    cluster.run_ctl("evacuation", "start", "north", "--drill")
+    assert time.time() < expires_at, "the guest expired before the evacuation"
+    time.sleep(expires_at + 2 - time.time())
+    if not (is_heard(guest, worker, 30) and cluster.get_json("guest", "list")):
+        return "the guest has expired during an evacuation"
+    cluster.run_ctl("evacuation", "end", "north")
+    if not wait_until(lambda: not cluster.get_json("guest", "list")):
+        return "the guest has not expired after the evacuation"
+
+
 def run_test(cluster, _is_control):
     cluster.start_cluster(channels=["Gate"])
     anna, ben = (
@@ -61,6 +74,8 @@ def run_test(cluster, _is_control):
     )
     bob = add_guest(cluster, "Bob", "2h")[0].start_process()
     if failure := check_capabilities(cluster, bob, anna) or find_remaining_access(bob, anna, ben):
+        return failure
+    if failure := check_expiry_in_evacuation(cluster, anna):
         return failure
 
     dora, expires_at = add_guest(cluster, "Dora", f"{LIFETIME_S}s")

@@ -76,6 +76,10 @@ impl EvacuationState {
         self.writing = self.unreported.keys().copied().collect();
     }
 
+    pub fn has_active_evacuation(&self) -> bool {
+        self.table.iter_active().next().is_some()
+    }
+
     fn convert_to_unix_ms(&self, time: LocalTime) -> i64 {
         self.clock_offset_ms + (time.as_micros() / 1000) as i64
     }

@@ -152,7 +152,8 @@ def run_native_client(
     credentials = f"--credentials={cluster.directory / user}.json"
     token = cluster.run_ctl("user", "enrol", user)["token"]
     subprocess.check_output([QUAYVOX, "headset", "enrol", token, credentials])
-    command = [*prefix, QUAYVOX, "headset", credentials, *options]
+    # Synthesized speech has energy at every frequency that is measured.
+    command = [*prefix, QUAYVOX, "headset", credentials, "--announcements=off", *options]
     event_path = cluster.directory / f"{user}.events"
     with (
         event_path.open("w") as events,

@@ -68,7 +68,7 @@ in an `<img>`, and the API serves it as a sandboxed attachment.
 A plan is rarely drawn with north at the top, so corner coordinates would not do. The console fits a rotation, a scale and an offset to the places that have coordinates; two suffice.
 
 Audio uses symphonia, with libopus for the voice notes and browser recordings that it cannot decode itself. A WAV file from a pipe declares no length, and ends with the same error as a truncated one;
-the first version refused both. A truncated Ogg file, or an MP3 file with no encoder's tag, states no length and is accepted, so the answer has the stored duration.
+the first version refused both. A truncated MP3 file with no encoder's tag states no length and is accepted, so the answer has the stored duration.
 
 ## Recording
 

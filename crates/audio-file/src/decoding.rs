@@ -9,6 +9,7 @@ use symphonia::core::codecs::audio::well_known::CODEC_ID_MP3;
 use symphonia::core::codecs::registry::CodecRegistry;
 use symphonia::core::errors::Error;
 use symphonia::core::formats::TrackType;
+use symphonia::core::formats::well_known::FORMAT_ID_OGG;
 use symphonia::core::io::MediaSourceStream;
 use symphonia_adapter_libopus::OpusDecoder;
 
@@ -44,6 +45,9 @@ pub fn decode_file(file: Bytes, max_duration: Duration) -> Result<MonoTrack, Tra
     let (track_id, declared_length) = (header.id, header.num_frames);
     // An MP3 file may end at any frame. Its length is an estimate unless it has the encoder's tag.
     let has_encoder_tag = parameters.codec == CODEC_ID_MP3 && header.delay.is_some();
+    // A file that was written to a pipe declares no length, but Ogg marks its last page.
+    let has_unmarked_end =
+        declared_length.is_none() && reader.format_info().format != FORMAT_ID_OGG;
     let mut codecs = CodecRegistry::new();
     symphonia::default::register_enabled_codecs(&mut codecs);
     codecs.register_audio_decoder::<OpusDecoder>();
@@ -55,8 +59,7 @@ pub fn decode_file(file: Bytes, max_duration: Duration) -> Result<MonoTrack, Tra
             Ok(Some(packet)) if packet.track_id == track_id => packet,
             Ok(Some(_)) => continue,
             Ok(None) => break,
-            // A file that was written to a pipe declares no length.
-            Err(Error::IoError(_)) if declared_length.is_none() => break,
+            Err(Error::IoError(_)) if has_unmarked_end => break,
             Err(error) => return Err(error.into()),
         };
         let buffer = decoder.decode(&packet)?;

@@ -87,6 +87,9 @@ fn names_the_cause_of_each_rejection() {
     for file in ["", "name,site\nAda,north\n"] {
         assert!(matches!(get_error(file.into()), TranscodeError::UnknownFormat));
     }
+    let without_last_page = Bytes::from_static(include_bytes!("files/opus.opus"));
+    let without_last_page = without_last_page.slice(..without_last_page.len() - 10);
+    assert!(matches!(get_error(without_last_page), TranscodeError::Damaged(_)));
     for (name, file) in read_files() {
         if ["alaw.wav", "lossless.flac", "stereo.mp3"].contains(&name.as_str()) {
             let error = get_error(file.slice(..file.len() * 3 / 4));

@@ -19,6 +19,11 @@ label until the token ends. That device hears nothing without a badge, but can r
 
 A one-time token certifies the key before the commit. A new device has no id until then, so a rack's token checks the request first, and certifies it afterwards.
 
+## Cost
+
+`tools/rack_benchmark.py` enrols 2,500 new labels, 500 processes at a time. In one run, with the dev profile and everything on three cores of a shared machine, that took 15.6 s, with no
+retry. Each device has its own two log entries, which is fast enough, so nothing is batched.
+
 ## A lost reply
 
 A one-time token's retry was safe only with the same key, which `headset enrol` kept in memory. After a crash or a timeout, the device would be enrolled with a key that no one has, and a rack's

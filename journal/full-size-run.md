@@ -36,8 +36,8 @@ The first pool had 52 unselected workers. The second had the 52 of 80 with the l
 The floor is the datagrams that a pair needs, times the measured cost of each, plus AES-GCM ([method](relay-benchmark.md)). It is from a faster processor, and omits the listeners' reception, which the load test charges to relays.
 
 **The last sites were on slower machines.** A site's loss follows its machines' steal time (r = 0.75, 0.54 and 0.83 in three runs of `ten-times`). Only two sites had under 2% steal: 99.95% and 100% on time. The eight
-under 5% had at least 99.74%. The largest site needs six machines, one of which had no steal time in the test before the run and 31% in it; that site had 99.03%, and the relay's crash. The gap there is
-therefore not the product's alone, but nothing here shows that it is not the product's at all: that site alone on one machine is the measurement to repeat.
+under 5% had at least 99.74%. The largest site needs six machines, one of which had no steal time in the test before the run and 31% in it; that site had 99.03%, and the relay's crash. 
+That site by itself (3,400 headsets, all 222 moves a second, no speech between sites) on one quiet machine of 32 vCPUs gave three valid runs: 99.95% to 99.96% on time, and a gap p99 of 40 ms at the crash (`18bd683a`, seeds 201 to 203).
 
 The other runs of `ten-times`:
 
@@ -81,4 +81,4 @@ All three runs were invalid, with 3% of timers late. We guessed that the relays 
 | 4 | 23, with servers on all 32; 26, all shared | 59; 51 | 22; 22 | 2.27; 2.22 |
 
 The guess was wrong: the machine is full, and more workers only send more. Two of the runs with four workers reported violations (55 and 5), whose kind we did not print.
-Twelve machines were no better (76%), because the tunnel then carries two thirds of the all-call, and was 18% late.
+A run with six workers did not repeat them. With the shared socket, the default had 87% in one run. Twelve machines were no better (76%), because the tunnel then carries two thirds of the all-call, and was 18% late.

@@ -160,3 +160,9 @@ or until the round trip has fallen. A line that is really that long loses its or
 | **With the test** | **4**, the worst at 96.2% |
 
 Two of the four are the end of the same transient; the other two are not traced. We did not try to pace small reports, which would delay "in effect" on every line.
+
+## Late with no queue
+
+In two of 180 seeds, safety-critical speech was under 95% on time. We suspected the hidden queue again, and lowered the 80 ms to 55: no seed changed. A trace showed no queue at all. The late frames were late by at most 2 ms,
+so the listeners were playing at their deadline by a clock that was about 6 ms wrong, with a margin of 4. With a margin of 8 ms between sites, the worst of 180 seeds has 97.8%, and four are under 99%, against six.
+Other changes to the timing lie between the two series.

@@ -95,4 +95,5 @@ The estimate from users remains for a site that has had no such change, because 
 - The forwarder's own utilization was no use: while one thread runs all workers, each is charged the thread's whole time.
 - Counting only the relays that report would have activated many spares at each start of a control node, and at each crash, beside the failover's own signalling. A silent relay counts like the smallest.
 - The first real run activated nothing. The operation's tag was missing from the decoder's list, and the unit tests applied it without encoding it.
+- With that fixed, `growing-load` on one quiet machine was 99.999% on time in one valid run, and three of its four spares took load. There, three relays were not yet saturated.
 - Headsets move 10 to 40 s after the change, so the count then waits 30 s.

@@ -16,6 +16,8 @@ const BATCH_GRACE: Duration = Duration::from_millis(10);
 /// The same, to play whole.
 const BATCH_TOLERANCE: Duration = Duration::from_millis(3);
 const MIN_SPREAD: Duration = Duration::from_millis(1);
+/// What an earlier queue in one direction of a line between sites adds to the clock error.
+const LINE_CLOCK_ERROR: Duration = Duration::from_millis(4);
 /// Keeps the schedule clear of `Budget::max_delay`, which varies from frame to frame.
 const EXPIRY_MARGIN: Duration = Duration::from_millis(10);
 /// Over two clean Wi-Fi hops, with the wait for an output block.
@@ -228,7 +230,10 @@ impl ArrivalEstimator {
         let target =
             (held_age + repair_duration).max(median_age + tail + tail_margin) + budget.lead_time;
         // The clock error grows with the path's jitter, so spare time widens the margin for it.
-        let clock_margin = spread.min(max_age.saturating_sub(nacks.first_age + FRAME_DURATION));
+        let spare_time = max_age.saturating_sub(nacks.first_age + FRAME_DURATION);
+        let (clock_margin, is_remote) =
+            (spread.min(spare_time), budget.kind == Deadline::CrossSite);
+        let limit = limit - LINE_CLOCK_ERROR.min(spare_time - clock_margin) * is_remote.into();
         (DelayTarget { target: target.min(limit - clock_margin), limit, tolerance }, nacks)
     }
 }

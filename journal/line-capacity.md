@@ -164,5 +164,10 @@ Two of the four are the end of the same transient; the other two are not traced.
 ## Late with no queue
 
 In two of 180 seeds, safety-critical speech was under 95% on time. We suspected the hidden queue again, and lowered the 80 ms to 55: no seed changed. A trace showed no queue at all. The late frames were late by at most 2 ms,
-so the listeners were playing at their deadline by a clock that was about 6 ms wrong, with a margin of 4. With a margin of 8 ms between sites, the worst of 180 seeds has 97.8%, and four are under 99%, against six.
-Other changes to the timing lie between the two series.
+so the listeners were playing at their deadline by a clock that was about 6 ms wrong, with a margin of 4.
+
+| Change | Result |
+| --- | --- |
+| A margin of 8 ms between sites | The worst of 180 seeds had 97.8%, but a route of 100 ms lost 3 points |
+| A lower target while time is spare | No gain: after an extension, the delay rests at its limit, not at its target |
+| **A limit that is 4 ms lower while time is spare** | Two of 130 seeds are under 99%, the worst at 98.5% |

@@ -48,7 +48,7 @@ LOADS = {
 # Nobody can follow a call in which both ends always talk, so that load has no target.
 TARGET_LOADS = ["idle", "conferences", "dialogues", "wideband"]
 # The speech and the silence of the load "wideband", from asterisk-core-sounds-en-g722.
-PROMPT_DIRECTORY = Path("/usr/share/asterisk/sounds/en")
+PROMPT_DIRECTORY = Path("/usr/share/asterisk/sounds/en_US_f_Allison")
 G722_FILES = ["demo-instruct.g722", "silence/10.g722"]
 # The other callers send the noise of a quiet room, at -55 dBFS.
 ROOM_NOISE = np.random.default_rng(1).normal(0, 58, len(REFERENCE_SPEECH))

@@ -62,6 +62,7 @@ SRTP adds 0.5 µs each way, and voice detection takes 11.5. For the encoder, nar
 | **Narrowband, 1** | 4.39 | 0.31 |
 
 Wideband callers get complexity 1 too. At 5, fifty G.722 talkers among 100 calls filled 94% of a core in a development build, and speech was late. By `client-cpu.md`, it costs 0.11 of wideband PESQ.
+That build then took 78%, in one run. The release build took 94 to 98% on a host whose CPUs waited 6 to 26 s in each 50 s run, and missed the delay target in two runs of three. A quiet run is still to be made.
 
 The codecs and the detector set a floor of 51 µs for a call that talks half the time, and the bridge takes 111. The rest is spread thinly: the kernel has 12%, copies 7%, and the headset's DC filter 8%.
 A headset that ran at 8 kHz would save about a third, but would be a second audio path.

@@ -21,8 +21,8 @@ A one-time token certifies the key before the commit. A new device has no id unt
 
 ## Cost
 
-`tools/rack_benchmark.py` enrols 2,500 new labels, 500 processes at a time. In one run, with the dev profile and everything on three cores of a shared machine, that took 15.6 s, with no
-retry. Each device has its own two log entries, which is fast enough, so nothing is batched.
+`tools/rack_benchmark.py` enrols 2,500 new labels over loopback, with up to 500 processes at a time. Three runs of the release build, with the devices and the cluster on one 32-core
+machine, took 4.9, 5.3 and 8.1 s, with no retry. The slowest device took 0.5, 0.7 and 2.7 s. Each device has its own two log entries, which is fast enough, so nothing is batched.
 
 ## A lost reply
 

@@ -1,9 +1,11 @@
 //! `limits/evacuation`, with four of its access points.
 
+use quayvox_harness::Report;
+
 use crate::support::run_scenario;
 
-#[test]
-fn each_device_sounds_it_within_a_second_as_a_relay_crashes_and_speech_stays_on_time() {
+fn run_evacuation(loss_percent: u32) -> Report {
+    let loss = format!("network.wifi.loss_percent={loss_percent}");
     let overrides = [
         "warm_up_s=2",
         "duration_s=21",
@@ -17,8 +19,14 @@ fn each_device_sounds_it_within_a_second_as_a_relay_crashes_and_speech_stays_on_
         "channel_groups.dispatch.active_talkers=1",
         "events.0.for_s=12",
         "events.1.for_s=3",
+        &loss,
     ];
-    let report = run_scenario("limits/evacuation", &overrides);
+    run_scenario("limits/evacuation", &overrides)
+}
+
+#[test]
+fn each_device_sounds_it_within_a_second_as_a_relay_crashes_and_speech_stays_on_time() {
+    let report = run_evacuation(0);
     assert!(
         report.evacuation_ms.unwrap().max <= 1000.0
             && report.evacuation_voice_percent >= Some(99.0)
@@ -27,4 +35,11 @@ fn each_device_sounds_it_within_a_second_as_a_relay_crashes_and_speech_stays_on_
         "{}",
         report.format_summary()
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn the_dispatchers_voice_is_on_time_with_5_percent_loss() {
+    let percent = run_evacuation(5).evacuation_voice_percent.unwrap();
+    assert!(percent >= 99.0, "known issue: {percent}% of the dispatcher's voice is on time");
 }

@@ -524,3 +524,24 @@ fn the_alarm_for_the_last_speaker_outlasts_a_restart_or_outage_that_brings_no_su
         assert_eq!(testbed.get_alarms(DRIVER), []);
     }
 }
+
+#[test]
+fn muting_a_listening_headset_before_its_first_record_is_no_loss_of_the_last_speaker() {
+    for unmuted_millis in (100..400).step_by(100) {
+        let mut testbed = start_lift(2, 0);
+        testbed.set_talk_mode(DRIVER, TalkMode::Off);
+        testbed.apply_change([Operation::mute_user("user-1")]);
+        testbed.advance_millis(12_000);
+        testbed.press_talk(SIGNALLER);
+        testbed.advance_millis(1000);
+        testbed.set_link_state(DRIVER, LinkState::Down);
+        testbed.submit_change([Operation::unmute_user("user-1")]);
+        testbed.advance_millis(unmuted_millis);
+        testbed.submit_change([Operation::mute_user("user-1")]);
+        testbed.advance_millis(100);
+        testbed.set_link_state(DRIVER, LinkState::Up);
+        testbed.advance_millis(3000);
+        let lost_members = list_lost_members(&testbed, SIGNALLER);
+        assert!(lost_members.is_empty(), "unmuted_millis is {unmuted_millis}");
+    }
+}

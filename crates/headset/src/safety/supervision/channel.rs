@@ -340,7 +340,8 @@ impl SupervisedChannel {
             end.was_speaker || self.speaker_since.is_some() && self.sends_records();
         if was_supervised && !has_other_headset {
             let is_in_use = self.used_at.is_some_and(|time| now - time < IN_USE_DURATION);
-            let needs_successor = end.was_speaker && (end.was_lost || is_in_use);
+            let needs_successor =
+                end.was_speaker && (end.was_lost || is_in_use && !end.was_presumed);
             let departure = Departure { at: now, needs_successor, is_announced: end.was_lost };
             self.departures.entry(user).or_insert(departure).needs_successor |= needs_successor;
         }

@@ -34,6 +34,8 @@ pub(super) struct MemberAlarm {
 /// A member's planned end: of its duty, or only as a speaker.
 pub(super) struct PlannedEnd {
     pub was_speaker: bool,
+    /// It was a speaker only by its speak right: records were due, and none had said so.
+    pub was_presumed: bool,
     pub was_lost: bool,
 }
 
@@ -90,7 +92,11 @@ impl MemberAlarm {
                     && has_stopped_speaking
             }
         };
-        has_ended.then_some(PlannedEnd { was_speaker, was_lost: self.is_sounding })
+        let was_presumed = observer.echoes_since.is_some()
+            && previous_selection.is_none_or(|selection| {
+                selection.role == MemberRole::Listener && !selection.is_diverted
+            });
+        has_ended.then_some(PlannedEnd { was_speaker, was_presumed, was_lost: self.is_sounding })
     }
 
     /// `start` is `Observer::get_supervision_start`. Returns when the evidence runs out, unless the

@@ -74,3 +74,9 @@ Headsets and relays of 0.2.1 state no duty, so a relay infers one for them, in `
 Above 32 headsets, no record says which channel a holder of the speak right has selected, so each counts as the departed speaker's successor.
 Counting only those who have spoken gave that missing alarm, but also alarmed all 33 listeners whenever the only recent talker went off shift.
 It was reverted. The relay's list would have to carry each headset's selection.
+
+## A presumed speaker's mute
+
+`tools.promise_check` on a loaded host often left the talker with a lasting alarm for a listener who heard it. We suspected frozen echoes and the trunks; a trace showed that no evidence had failed.
+The listener had a speak right and no microphone. After each unmute it counted as a speaker until its first record, so a mute within that time was the departure of the last other speaker, whose alarm only a successor ends.
+Such a member now needs a successor only if it was lost. A real predecessor's alarm is unaffected, since a presumed speaker never ends it.

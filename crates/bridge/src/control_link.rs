@@ -80,6 +80,11 @@ impl ControlLink {
         format!("{} {certificate:?} {rotation:?}", topology.revision.lineage)
     }
 
+    /// A connection keeps the authority that verified it, which a rotation may have retired since.
+    pub fn close_connections(&mut self) {
+        self.configuration = None;
+    }
+
     fn update_clients(&mut self, topology: &Topology) {
         let nodes = topology.iter_nodes(Role::Control);
         let addresses = nodes.map(|node| (node.id, node.api_address.unwrap_or(node.address)));

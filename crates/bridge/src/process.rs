@@ -202,6 +202,7 @@ impl Bridge {
                 }
                 Answer::Rejection(message) => {
                     self.is_refused = true;
+                    self.control.close_connections();
                     self.log_warning(format!("a control node refuses this bridge: {message}"))
                 }
             }

@@ -60,7 +60,8 @@ script-lint: python-tools
 	$(PYTHON) -m ruff format --check
 	$(PYTHON) -m ruff check
 	$(PYTHON) -m mypy
-	$(PYTHON) -m doctest tools/licences.py tools/limit_targets.py
+	$(PYTHON) -m doctest tools/check_docs.py tools/licences.py tools/limit_targets.py
+	$(PYTHON) tools/check_docs.py
 	$(PYTHON) tools/licences.py
 	$(PYTHON) tools/seed_bugs.py --check
 	shellcheck .ci/run* tools/*.sh packaging/*.sh packaging/debian/p*

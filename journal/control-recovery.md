@@ -4,7 +4,7 @@
 
 Raft assumes that a disk never forgets. A node on a restored or empty disk can vote twice in a term, or elect a log that lacks an
 entry that it acknowledged. The disk cannot tell that it is old, so each reboot is treated as a possible rollback. The two
-rules are in [the manual](../docs/control.md). They were not proved, so they were modelled with `stateright`.
+rules are in [the manual](../docs/development/control.md). They were not proved, so they were modelled with `stateright`.
 
 ## Options
 

@@ -5,7 +5,7 @@ The manual once had figures on ten pages, from several commits and machines, so 
 
 ## Results
 
-All machines are AMD EPYC virtual machines. [Scenarios](../docs/scenarios.md) defines the figures, and [scale](#scale) has those
+All machines are AMD EPYC virtual machines. [Scenarios](../docs/development/scenarios.md) defines the figures, and [scale](#scale) has those
 for ten times the port and for 1,000 relays.
 
 ### The port, on real processes
@@ -127,7 +127,7 @@ The commit is `5a12229`.
 | Real | 99.94-99.996 | 99.75-99.99 | 99.42-99.98 | 0-20 | 50-53 |
 
 Two properties of these machines cost `ten-times` frames. Its larger sites span several workers, whose
-[delay](../docs/loadtest.md#several-machines) adds to the scenario's. And hosts withhold CPU time: in the worst run, the worker with
+[delay](../docs/development/loadtest.md#several-machines) adds to the scenario's. And hosts withhold CPU time: in the worst run, the worker with
 the most late timers lost 2.4 of its 8 vCPUs. The largest site by itself (3,400 headsets), on one 32-vCPU machine, is
 99.97-99.99% on time in 14 s around the crash, with a gap p99 of 20 ms (`54a602a`). Neither whole scenario has run on
 dedicated machines.

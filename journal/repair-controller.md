@@ -1,7 +1,7 @@
 # One repair controller for shared Wi-Fi
 
 **Problem.** The [earlier repair](loss-repair.md) assumed unlimited airtime. Behind the [802.11 model](wifi-model.md), its copies and NACKs
-collapsed a cell at 40 crew headsets, or 10 with dispatch, and kept it collapsed. [The manual](../docs/loss-repair.md) has the adopted rules.
+collapsed a cell at 40 crew headsets, or 10 with dispatch, and kept it collapsed. [The manual](../docs/development/loss-repair.md) has the adopted rules.
 
 All figures are simulated on-time percentages, from 2 to 20 seeds. Each gain was measured when its rule was added, so they do not add up.
 *Reference* is 5% loss and 2 ms of delay on top of the cell.

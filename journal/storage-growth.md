@@ -100,7 +100,7 @@ The hour ends before any limit but the relays' is reached, so a control disk is 
 budgets, but they were fitted to the run that had failed. It stays, as a miss, and two more checks tell retention from a leak.
 
 - `tools/measure_growth.py` passes every retention limit in the first third of its run, and applies the same 10% to disk, memory
-  and descriptors. [The manual](../docs/control.md#growth) has its figures.
+  and descriptors. [The manual](../docs/development/control.md#growth) has its figures.
 - The soak has budgets: 1.65 MB for a relay, and 3.1 MB for a control node. Those are the figures of the soak above, plus 0.11 and
   0.2 MB for the whole hour. The ratio allows 0.12 and 0.24 MB in 20 minutes.
 

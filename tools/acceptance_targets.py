@@ -9,7 +9,7 @@ Report = dict[str, Any]
 Bound = Literal["at least", "at most"]
 
 MAX_GROWTH_RATIO = 1.1
-# The audit record and key of one change, from docs/control.md.
+# The audit record and key of one change, from docs/development/control.md.
 RETAINED_BYTES_PER_CHANGE = 100
 
 

@@ -1,5 +1,5 @@
 //! Runs voice servers and their clients in separate network namespaces, and measures the servers'
-//! CPU time and each checked delivery. docs/benchmarks.md describes the method.
+//! CPU time and each checked delivery. docs/development/benchmarks.md describes the method.
 
 pub mod capacity;
 pub mod clients;

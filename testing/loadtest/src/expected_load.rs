@@ -7,7 +7,7 @@ use quayvox_routing::Role;
 
 /// An idle headset costs as much CPU time as this many pairs per second.
 pub const IDLE_HEADSET_WEIGHT: f64 = 5.0;
-/// The sizing rule of `docs/loadtest.md`.
+/// The sizing rule of `docs/development/loadtest.md`.
 const PAIRS_PER_S_PER_RELAY_THREAD: f64 = 60_000.0;
 
 #[derive(Clone, Copy, Default)]

@@ -1,4 +1,4 @@
-//! Runs a scenario on real processes and sockets. See `docs/loadtest.md`.
+//! Runs a scenario on real processes and sockets. See `docs/development/loadtest.md`.
 //!
 //! The coordinator runs the harness's scheduler, submits its changes, and writes the report. Each
 //! worker runs servers, a proxy between them, and headsets. A run on one machine has one worker, in

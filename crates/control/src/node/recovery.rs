@@ -1,5 +1,6 @@
 //! Recovery from a disk that may be old, empty or damaged: admission by a leader, or two polls of
-//! every voter. `docs/control.md` states the rules, and `tests/recovery_model` checks them.
+//! every voter. `docs/development/control.md` states the rules, and `tests/recovery_model` checks
+//! them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

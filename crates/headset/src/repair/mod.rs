@@ -1,5 +1,6 @@
 //! Decides what one local link may spend on repair, from its estimates and the deadline.
-//! `docs/loss-repair.md` explains the rules, and `journal/repair-controller.md` has their gains.
+//! `docs/development/loss-repair.md` explains the rules, and `journal/repair-controller.md` has
+//! their gains.
 
 mod budget;
 mod collisions;

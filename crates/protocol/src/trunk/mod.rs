@@ -1,5 +1,5 @@
 //! The protocol between relays: reliable messages, and the records of their datagrams.
-//! `docs/relay.md` describes its use.
+//! `docs/development/relay.md` describes its use.
 
 mod detour;
 pub mod envelope;

@@ -1,5 +1,5 @@
 //! Plans how long a frame waits to share a datagram with the listener's other frames. A datagram
-//! costs about the same airtime whatever its size. See `docs/loss-repair.md`.
+//! costs about the same airtime whatever its size. See `docs/development/loss-repair.md`.
 
 use std::time::Duration;
 

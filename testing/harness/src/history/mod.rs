@@ -1,4 +1,5 @@
-//! The record of a run: what clients sent, were told, applied and played. See `docs/history.md`.
+//! The record of a run: what clients sent, were told, applied and played. See
+//! `docs/development/history.md`.
 
 mod emergencies;
 mod evacuations;

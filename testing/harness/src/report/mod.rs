@@ -1,4 +1,5 @@
-//! The result of a run. `docs/scenarios.md` defines each field; a figure with no samples is `None`.
+//! The result of a run. `docs/development/scenarios.md` defines each field; a figure with no
+//! samples is `None`.
 
 mod chart;
 mod html;

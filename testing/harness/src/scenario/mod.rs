@@ -1,4 +1,5 @@
-//! Scenario files: a cluster, its users, their networks and timed events. See `docs/scenarios.md`.
+//! Scenario files: a cluster, its users, their networks and timed events. See
+//! `docs/development/scenarios.md`.
 
 mod crowded_cell;
 mod devices;

@@ -60,8 +60,9 @@ script-lint: python-tools
 	$(PYTHON) -m ruff format --check
 	$(PYTHON) -m ruff check
 	$(PYTHON) -m mypy
-	$(PYTHON) -m doctest tools/check_docs.py tools/licences.py tools/limit_targets.py
+	$(PYTHON) -m doctest tools/check_*.py tools/licences.py tools/limit_targets.py
 	$(PYTHON) tools/check_docs.py
+	$(PYTHON) tools/check_known_issues.py
 	$(PYTHON) tools/licences.py
 	$(PYTHON) tools/seed_bugs.py --check
 	shellcheck .ci/run* tools/*.sh packaging/*.sh packaging/debian/p*

@@ -13,7 +13,8 @@ import pytest
 DIRECTORY = Path(__file__).resolve().parent
 TIMEOUT_S = 600
 SETTINGS = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())
-KNOWN_ISSUES, VARIANTS, SLOW_SCRIPTS = SETTINGS["cases"], SETTINGS["variants"], SETTINGS["slow"]
+EXPECTED_FAILURES = SETTINGS["cases"] + SETTINGS["limits"]
+VARIANTS, SLOW_SCRIPTS = SETTINGS["variants"], SETTINGS["slow"]
 SCRIPTS = [f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("cases/*/*.py")]
 
 
@@ -23,7 +24,7 @@ class PromiseError(AssertionError):
 
 def build_parameter(name):
     # Not strict, because some of these bugs depend on timing.
-    mark = pytest.mark.xfail(name in KNOWN_ISSUES, reason="known issue", raises=PromiseError)
+    mark = pytest.mark.xfail(name in EXPECTED_FAILURES, reason="known issue", raises=PromiseError)
     return pytest.param(name, marks=mark)
 
 
@@ -50,7 +51,7 @@ def results(request):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the cases need root for mounts and firewall rules")
 @pytest.mark.parametrize(
-    "name", [build_parameter(name) for name in sorted({*SCRIPTS, *KNOWN_ISSUES, *VARIANTS})]
+    "name", [build_parameter(name) for name in sorted({*SCRIPTS, *EXPECTED_FAILURES, *VARIANTS})]
 )
 def test_case(name, results):
     result = results[name].result()

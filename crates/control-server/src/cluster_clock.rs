@@ -280,11 +280,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue:")]
+    #[should_panic(expected = "known limit:")]
     fn one_slow_clock_of_two_has_no_effect_without_relays() {
         assert_eq!(compute_error_ms(3, &[&[0, 1]]), 0);
         let error_ms = compute_error_ms(3, &[&[0, -1]]);
-        assert!(error_ms == 0, "known issue: error_ms is {error_ms}");
+        assert!(error_ms == 0, "known limit: error_ms is {error_ms}");
     }
 
     #[test]

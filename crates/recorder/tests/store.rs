@@ -258,7 +258,7 @@ fn the_deletion_of_the_newest_file_is_reported_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn the_deletion_of_the_newest_file_and_last_block_is_reported() {
     let (directory, _, credentials, mut store) = create_store();
     write_frame(&mut store, START_MS, START_MS);
@@ -267,7 +267,7 @@ fn the_deletion_of_the_newest_file_and_last_block_is_reported() {
     fs::remove_file(directory.path().join("last_block")).unwrap();
     let (times, has_damage) = query_frames(&open_store(directory.path(), &credentials).unwrap());
     assert_eq!(times, [0]);
-    assert!(has_damage, "known issue: the deletion is not reported");
+    assert!(has_damage, "known limit: the deletion is not reported");
 }
 
 /// Copies one page at `time_ms`, and returns whether one was missing.
@@ -567,7 +567,7 @@ fn another_site_is_copied_although_the_relay_left_it_long_before() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn recordings_outlast_a_source_that_is_lost_during_the_copy() {
     let (_source_directory, _, _, mut source) = create_store();
     let (_directory, _, _, mut target) = create_store();
@@ -578,5 +578,5 @@ fn recordings_outlast_a_source_that_is_lost_during_the_copy() {
     write_frame(&mut target, now_ms, now_ms);
     assert!(copy_page(&source, &mut target, now_ms));
     let (times, _) = query_frames(&target);
-    assert!(times == [0, 60_000, 400_000], "known issue: the frames are {times:?}");
+    assert!(times == [0, 60_000, 400_000], "known limit: the frames are {times:?}");
 }

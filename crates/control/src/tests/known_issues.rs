@@ -4,7 +4,7 @@ use super::cluster::{Cluster, build_request};
 use crate::Outcome;
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn a_change_survives_the_resumption_of_one_node_from_a_memory_snapshot() {
     let mut cluster = Cluster::start(3, 1);
     let [leader, resumed, lagging] = cluster.get_roles();
@@ -19,11 +19,11 @@ fn a_change_survives_the_resumption_of_one_node_from_a_memory_snapshot() {
     cluster.advance_ms(5000);
     cluster.start_node(leader);
     cluster.advance_ms(5000);
-    assert!(cluster.has_user(resumed, "anna"), "known issue: an acknowledged change is lost");
+    assert!(cluster.has_user(resumed, "anna"), "known limit: an acknowledged change is lost");
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn a_rebooted_majority_accepts_changes_while_one_voter_stays_down() {
     let mut cluster = Cluster::start(3, 1);
     cluster.add_user(1, "anna");
@@ -31,7 +31,7 @@ fn a_rebooted_majority_accepts_changes_while_one_voter_stays_down() {
     (1..=2).for_each(|node| cluster.reboot_node(node));
     cluster.advance_ms(60_000);
     let outcome = cluster.execute_request(1, build_request("bo"));
-    assert!(matches!(outcome, Outcome::Acknowledged(_)), "known issue: the outcome is {outcome:?}");
+    assert!(matches!(outcome, Outcome::Acknowledged(_)), "known limit: the outcome is {outcome:?}");
 }
 
 /// See `journal/raft-advisories.md`.

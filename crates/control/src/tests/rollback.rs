@@ -358,10 +358,10 @@ fn rollback_to_disks_from_before_the_first_start_gives_no_version_twice() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn rollback_of_every_running_node_to_before_the_first_start_gives_no_version_twice() {
     let [first_outcome, outcome] = roll_back_to_first_disks(true);
-    assert!(outcome != first_outcome, "known issue: two changes are {outcome:?}");
+    assert!(outcome != first_outcome, "known limit: two changes are {outcome:?}");
 }
 
 fn commit_command(cluster: &mut Cluster, key: &str, command: Command) {
@@ -403,7 +403,7 @@ fn reboot_waits_for_an_added_relay_only_once_it_may_have_enrolled() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn reboot_does_not_wait_for_an_unenrolled_relay_of_the_previous_release_with_no_token() {
     let mut cluster = start_with_relays(1);
     let change = quayvox_routing::Change::from(build_add_node(4, Role::Relay));
@@ -413,7 +413,7 @@ fn reboot_does_not_wait_for_an_unenrolled_relay_of_the_previous_release_with_no_
     cluster.reboot_node(1);
     cluster.advance_ms(10_000);
     let awaited_nodes = cluster.get_node(1).get_status().awaited_nodes;
-    assert!(awaited_nodes.is_empty(), "known issue: awaited_nodes is {awaited_nodes:?}");
+    assert!(awaited_nodes.is_empty(), "known limit: awaited_nodes is {awaited_nodes:?}");
 }
 
 #[test]
@@ -486,7 +486,7 @@ fn versions_that_are_recovered_from_a_snapshot_are_a_gap_and_a_new_lineage_is_no
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn change_that_is_recovered_from_a_compacted_relay_has_an_audit_record() {
     let mut cluster = start_with_relays(1);
     let old_disk = cluster.copy_disk(1);
@@ -499,7 +499,7 @@ fn change_that_is_recovered_from_a_compacted_relay_has_an_audit_record() {
     cluster.wait_until_converged();
     assert!(cluster.has_user(1, "anna"));
     let record = cluster.get_node(1).get_state().find_audit_record(version);
-    assert!(record.is_some(), "known issue: {version:?} has no audit record");
+    assert!(record.is_some(), "known limit: {version:?} has no audit record");
 }
 
 #[test]

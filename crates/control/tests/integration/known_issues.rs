@@ -26,7 +26,7 @@ fn create_state() -> State {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn an_emergency_stays_on_record_after_100_000_later_ones() {
     let records = Vec::from_iter((0..=100_000).map(|nonce| {
         let alert = Alert { id: AlertId { user: 1, nonce }, ..Alert::default() };
@@ -36,11 +36,11 @@ fn an_emergency_stays_on_record_after_100_000_later_ones() {
     let is_listed = |index: usize| log.get_record(records[index].alert.id).is_some();
     assert!(is_listed(1));
     assert_eq!(log.get_retention_start_ms(), Some(1).filter(|_| !is_listed(0)));
-    assert!(is_listed(0), "known issue: the oldest emergency is no longer listed");
+    assert!(is_listed(0), "known limit: the oldest emergency is no longer listed");
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn a_rejected_key_stays_rejected_after_200_000_later_requests() {
     let mut state = create_state();
     let mut apply_operation = |key: &str, operation: Operation| {
@@ -52,5 +52,5 @@ fn a_rejected_key_stays_rejected_after_200_000_later_requests() {
     apply_operation("add", Operation::add_user("anna")).unwrap();
     apply_operation("200000", Operation::mute_user("anna")).unwrap_err();
     let result = apply_operation("0", Operation::mute_user("anna"));
-    assert!(result.is_err(), "known issue: the retry of a rejected request gives {result:?}");
+    assert!(result.is_err(), "known limit: the retry of a rejected request gives {result:?}");
 }

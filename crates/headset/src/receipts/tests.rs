@@ -226,12 +226,12 @@ fn the_frames_of_an_earpiece_failure_too_short_for_an_alarm_are_inaudible() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn a_power_loss_just_after_a_burst_loses_no_receipt() {
     let mut fixture = Fixture::new();
     fixture.receive_status(Vec::new(), false);
     fixture.play_burst();
     let kept_count =
         count_played(&fixture.take_batches()) + count_played(&fixture.store.get_record().receipts);
-    assert!(kept_count == 50, "known issue: {kept_count} of 50 played frames are sent or stored");
+    assert!(kept_count == 50, "known limit: {kept_count} of 50 played frames are sent or stored");
 }

@@ -7,7 +7,7 @@ use quayvox_routing::Operation;
 use crate::testbed::*;
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn a_pooled_device_with_an_unwritable_state_file_keeps_its_routes_without_a_majority() {
     let mut testbed = Testbed::start(1);
     testbed.add_badge_user("anna", "crew");
@@ -22,7 +22,7 @@ fn a_pooled_device_with_an_unwritable_state_file_keeps_its_routes_without_a_majo
     testbed.advance_millis(2000);
     let _refusal = testbed.clients[device].engine.sign_in(testbed.now, "badge-of-anna");
     testbed.advance_millis(5000);
-    assert!(testbed.find_listeners(TALKER) == [device], "known issue: the device stays locked");
+    assert!(testbed.find_listeners(TALKER) == [device], "known limit: the device stays locked");
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn the_talker_is_warned_of_a_joiner_who_was_cut_off_over_five_minutes_earlier() 
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn a_crash_out_of_coverage_before_a_selection_is_stored_restores_no_previous_channel() {
     let mut testbed = Testbed::start(2);
     testbed.apply_change([Operation::join_channel("user-0", "crane", false)]);
@@ -49,11 +49,11 @@ fn a_crash_out_of_coverage_before_a_selection_is_stored_restores_no_previous_cha
     testbed.restart_client(TALKER);
     testbed.advance_millis(2000);
     let listeners = testbed.find_listeners(TALKER);
-    assert!(listeners.is_empty(), "known issue: the previous channel hears the talker");
+    assert!(listeners.is_empty(), "known limit: the previous channel hears the talker");
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn a_reassigned_badge_locks_an_offline_device() {
     let mut testbed = Testbed::start(1);
     testbed.add_badge_user("anna", "crew");
@@ -63,7 +63,7 @@ fn a_reassigned_badge_locks_an_offline_device() {
     testbed.set_link_state(device, LinkState::Down);
     testbed.assign_badge("anna", "new-badge");
     testbed.clients[device].engine.sign_in(testbed.now, "badge-of-anna").unwrap();
-    assert!(testbed.clients[device].engine.is_signed_out(), "known issue: the badge is accepted");
+    assert!(testbed.clients[device].engine.is_signed_out(), "known limit: the badge is accepted");
 }
 
 #[test]

@@ -226,7 +226,7 @@ fn a_pooled_devices_old_timeout_does_not_hide_its_session_under_a_new_holder() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn a_headset_that_was_off_at_its_revocation_stays_out_of_a_relay_on_an_old_disk() {
     let mut testbed = Testbed::start(2);
     let old_disk = testbed.relay_disks[0].clone();
@@ -235,5 +235,5 @@ fn a_headset_that_was_off_at_its_revocation_stays_out_of_a_relay_on_an_old_disk(
     reboot_alone(&mut testbed, old_disk);
     testbed.restart_client(TALKER);
     testbed.advance_millis(10_000);
-    assert!(testbed.find_listeners(TALKER).is_empty(), "known issue: the revoked headset is heard");
+    assert!(testbed.find_listeners(TALKER).is_empty(), "known limit: the revoked headset is heard");
 }

@@ -85,9 +85,9 @@ fn a_flood_from_many_addresses_does_not_exclude_a_client() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
+#[should_panic(expected = "known limit:")]
 fn a_flood_from_many_real_hosts_does_not_exclude_a_client() {
-    assert!(is_connected_during_flood(true), "known issue: the client's handshake never starts");
+    assert!(is_connected_during_flood(true), "known limit: the client's handshake never starts");
 }
 
 fn get_distinct_address(index: u16) -> SocketAddr {

@@ -1,6 +1,6 @@
 //! The headset engine, without I/O. A shell passes in time, datagrams, reliable messages and
 //! microphone samples, and takes out datagrams, messages, earpiece samples and events.
-//! `docs/embedding.md` shows how.
+//! `docs/development/engine.md` shows how.
 
 mod announcements;
 mod config;

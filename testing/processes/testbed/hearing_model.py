@@ -1,4 +1,5 @@
-"""Who hears whom according to docs/headset.md, and a seeded sequence of operations on that."""
+"""Who hears whom according to docs/headset.md and docs/development/client.md, and a seeded sequence
+of operations on that."""
 
 import copy
 import itertools

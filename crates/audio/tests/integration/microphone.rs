@@ -126,7 +126,7 @@ fn voice_activation_separates_speech_from_noise_of_the_same_level() {
     for noise in NOISES {
         let (open_share, sent_share) = measure_voice_activation(noise);
         println!("measured: {noise:?}: open {open_share:.3}, speech sent {sent_share:.3}");
-        // Gusts that reach 800 Hz mask a whole phrase; `docs/headset.md` states this limit.
+        // Gusts that reach 800 Hz mask a whole phrase; `docs/known-issues.md` lists that.
         let min_sent_share = if noise.corner_hz == 800.0 { 0.75 } else { 0.9 };
         assert!(open_share < 0.25 && sent_share > min_sent_share);
     }

@@ -1,5 +1,5 @@
 //! The *backup* link of a headset that has two: its paths, its copies, and when it must replace the
-//! *active* link. All other code sees only the active one. See `docs/two-links.md`.
+//! *active* link. All other code sees only the active one. See `docs/development/protocol.md`.
 
 use std::time::Duration;
 

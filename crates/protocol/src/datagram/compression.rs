@@ -1,6 +1,7 @@
 //! Header compression for a trunk on a slow line. A frame is encoded relative to a *context*: an
 //! earlier frame of its burst that the peer has acknowledged. No loss can therefore make a later
-//! frame unreadable, and a released peer, which requests nothing, gets whole frames. See `docs/wan.md`.
+//! frame unreadable, and a released peer, which requests nothing, gets whole frames. See
+//! `docs/development/wan.md`.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

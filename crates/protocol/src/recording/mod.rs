@@ -1,5 +1,5 @@
 //! What recorders store, and their messages. Each time is the cluster's Unix time in milliseconds.
-//! `docs/recording.md` describes the flow.
+//! `docs/development/storage.md` describes the flow.
 
 mod evidence;
 mod message;

@@ -1,4 +1,4 @@
-//! Runs the example of `docs/embedding.md` against a real cluster.
+//! Runs the example of `docs/development/engine.md` against a real cluster.
 
 use std::time::Instant;
 

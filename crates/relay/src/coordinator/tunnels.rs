@@ -1,5 +1,6 @@
 //! Connections to relays that only a third one reaches. To the rest of the coordinator a tunnel is
-//! an ordinary connection, so presence, alerts and deltas cross it. See "Detours" in `docs/wan.md`.
+//! an ordinary connection, so presence, alerts and deltas cross it. See "Detours" in
+//! `docs/development/wan.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! The backup links of headsets that have two. A session's own `Link` is the *active* one, and the
-//! two are swapped at the headset's request. See `docs/two-links.md`.
+//! two are swapped at the headset's request. See `docs/development/protocol.md`.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};

@@ -1,5 +1,5 @@
 //! The path on which a trunk's datagrams arrive: directly, or through a third relay. The receiver
-//! chooses it, and names it in its heartbeats. See "Detours" in `docs/wan.md`.
+//! chooses it, and names it in its heartbeats. See "Detours" in `docs/development/wan.md`.
 
 use std::collections::VecDeque;
 use std::io::Read;

@@ -1,5 +1,5 @@
 //! The lines to other sites, as one forwarder sees them. A line carries trunks, and the streams of
-//! headsets that have lost their own site's relays. See "Slow lines" in `docs/wan.md`.
+//! headsets that have lost their own site's relays. See "Slow lines" in `docs/development/wan.md`.
 
 mod admission;
 mod capacity;

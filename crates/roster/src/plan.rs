@@ -453,7 +453,10 @@ fn derive_operations(
     let (site, number) = (change.site.clone(), change.number.clone());
     let mut operations = Vec::new();
     if let Identity::Unknown(name) = identity {
-        operations.push(AddUser { name: name.clone(), site, number, dispatcher: false }.into());
+        operations.push(
+            AddUser { name: name.clone(), site, number, dispatcher: false, ..Default::default() }
+                .into(),
+        );
     } else if site.is_some() || number.is_some() {
         operations
             .push(UpdateUser { user: user.clone(), site, number, ..UpdateUser::default() }.into());

@@ -56,7 +56,7 @@ pub fn describe_operation(operation: &Operation) -> String {
             )
         }
         O::RemoveNode(RemoveNode { node }) => format!("remove node {node}"),
-        O::AddUser(AddUser { name, site, number, dispatcher }) => {
+        O::AddUser(AddUser { name, site, number, dispatcher, .. }) => {
             format!(
                 "add user {name}{}{}{}",
                 format_field("site", site),
@@ -91,7 +91,7 @@ pub fn describe_operation(operation: &Operation) -> String {
             format_field("evacuation", &update.evacuation),
             format_field("recorded", &update.recorded),
         ),
-        O::AddDevice(AddDevice { label, site }) => {
+        O::AddDevice(AddDevice { label, site, .. }) => {
             format!("add device {label}{}", format_field("site", site))
         }
         O::AddExternalUser(add) => {

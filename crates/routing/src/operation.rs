@@ -132,6 +132,12 @@ define_operations! { public {
         /// The employee number. People who have one may share a name.
         #[serde(skip_serializing_if = "Option::is_none")]
         #[prost(string, optional, tag = 4)] pub number: Option<String>,
+        /// An id that is not in use, in place of the next one. No client can set it.
+        #[serde(skip)]
+        #[prost(uint32, optional, tag = 400)] pub id: Option<u32>,
+        /// For an `id` that has had a badge: a serial that none of its badges had.
+        #[serde(skip)]
+        #[prost(uint32, tag = 401)] pub badge_serial: u32,
     }
     /// Absent fields keep their values; an empty `site` or `number` clears it.
     UpdateUser = 7 {
@@ -162,6 +168,9 @@ define_operations! { public {
         #[prost(bool, tag = 5)] pub evacuation: bool,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         #[prost(bool, tag = 6)] pub recorded: bool,
+        /// An id that is not in use, in place of the next one. No client can set it.
+        #[serde(skip)]
+        #[prost(uint32, optional, tag = 400)] pub id: Option<u32>,
     }
     /// Absent fields keep their values; an empty `site` clears it.
     UpdateChannel = 10 {
@@ -216,6 +225,9 @@ define_operations! { public {
         #[prost(string, tag = 1)] pub label: String,
         #[serde(skip_serializing_if = "Option::is_none")]
         #[prost(string, optional, tag = 2)] pub site: Option<String>,
+        /// An id that is not in use, in place of the next one. No client can set it.
+        #[serde(skip)]
+        #[prost(uint32, optional, tag = 400)] pub id: Option<u32>,
     }
     /// Does nothing if the device has no holder.
     SignOut = 51 {
@@ -374,6 +386,16 @@ impl Operation {
                 | Self::SizeSite(_)
                 | Self::RotateAuthority(_)
         )
+    }
+
+    /// Returns the id that an addition states for its user or channel.
+    pub fn get_requested_id(&self) -> Option<u32> {
+        match self {
+            Self::AddUser(AddUser { id, .. })
+            | Self::AddDevice(AddDevice { id, .. })
+            | Self::AddChannel(AddChannel { id, .. }) => *id,
+            _ => None,
+        }
     }
 
     /// Only an admin may change sites, nodes, what is recorded, and where pages may speak.

@@ -60,7 +60,7 @@ macro_rules! visit_names {
             }
             O::AddUser(AddUser { name, site, .. })
             | O::AddExternalUser(AddExternalUser { name, site, .. })
-            | O::AddDevice(AddDevice { label: name, site }) => {
+            | O::AddDevice(AddDevice { label: name, site, .. }) => {
                 (User, None, Some(name), site.into(), [None, None])
             }
             O::UpdateUser(UpdateUser { user, name, site, .. }) => {

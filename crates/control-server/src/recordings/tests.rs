@@ -509,7 +509,7 @@ fn a_search_for_a_worker_finds_whoever_took_the_device_under_any_of_their_names(
 #[test]
 fn a_device_that_its_holder_has_left_names_nobody() {
     let state = cut_off_holder(&[
-        AddDevice { label: "Spare".into(), site: None }.into(),
+        AddDevice { label: "Spare".into(), site: None, id: None }.into(),
         SignIn { device: "Spare".into(), user: "Anna".into() }.into(),
         RemoveUser { user: "Unit".into() }.into(),
     ]);

@@ -195,7 +195,7 @@ mod tests {
             operations.push(Operation::move_user(&user, channel, "C"));
         }
         let (user, device) = (|| "user 0".to_owned(), || "unit".to_owned());
-        setup.push(AddDevice { label: device(), site: None }.into());
+        setup.push(AddDevice { label: device(), site: None, id: None }.into());
         setup.extend(
             [(user(), 1), (device(), 2)].map(|(user, headset)| AddHeadset { user, headset }.into()),
         );

@@ -249,7 +249,7 @@ fn a_pooled_device_confirms_its_sign_in_and_the_changes_of_its_holder() {
     let sign_in = |user: &str| Operation::from(SignIn { device: "A17".into(), user: user.into() });
     let mut fixture = Fixture::new();
     fixture.apply_change(Change::from_iter([
-        AddDevice { label: "A17".into(), site: None }.into(),
+        AddDevice { label: "A17".into(), site: None, id: None }.into(),
         AddHeadset { user: "A17".into(), headset: 7 }.into(),
         sign_in("Anna"),
     ]));
@@ -277,7 +277,7 @@ fn a_change_waits_for_the_headsets_that_an_earlier_lagging_change_has_not_reache
     let join = Operation::join_channel("Bo", "Crane", false);
     let sign_in = vec![
         revoke("Anna"),
-        AddDevice { label: "A17".into(), site: None }.into(),
+        AddDevice { label: "A17".into(), site: None, id: None }.into(),
         AddHeadset { user: "A17".into(), headset: 7 }.into(),
         SignIn { device: "A17".into(), user: "Anna".into() }.into(),
     ];

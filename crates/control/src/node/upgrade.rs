@@ -78,6 +78,7 @@ fn is_new_change(command: &ChangeCommand) -> bool {
 fn is_new_operation(operation: &Operation) -> bool {
     matches!(operation, Operation::SetNodeRoom(_) | Operation::SetEscalationTimeout(_))
         || matches!(operation, Operation::SizeSite(_))
+        || operation.get_requested_id().is_some()
         || matches!(operation, Operation::SetLine(_) | Operation::SetLineCall(_))
         || matches!(operation, Operation::AddNode(add) if add.role() == Role::Bridge)
         || matches!(

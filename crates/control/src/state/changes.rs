@@ -335,7 +335,7 @@ mod tests {
 
     fn add_person(name: &str, number: &str, site: &str) -> Operation {
         let (number, site) = (Some(number.into()), Some(site.into()));
-        AddUser { name: name.into(), number, site, dispatcher: false }.into()
+        AddUser { name: name.into(), number, site, dispatcher: false, ..Default::default() }.into()
     }
 
     /// Anna of North, and Jens of South, speak in South's channel Tower, at version 1.

@@ -141,6 +141,7 @@ impl InverseBuilder<'_> {
                 safety_critical: channel.safety_critical,
                 evacuation: channel.evacuation,
                 recorded: channel.recorded,
+                id: None,
             })
         });
         match (old, new) {
@@ -244,12 +245,13 @@ impl InverseBuilder<'_> {
         let number = old.number.as_deref().map(String::from);
         match new {
             None if old.kind == UserKind::Device => {
-                self.push(Phase::Add, AddDevice { label: name, site })
+                self.push(Phase::Add, AddDevice { label: name, site, id: None })
             }
             None if !old.is_employee() || old.badge_serial > 0 => return None,
-            None => {
-                self.push(Phase::Add, AddUser { name, site, dispatcher: old.dispatcher, number })
-            }
+            None => self.push(
+                Phase::Add,
+                AddUser { name, site, dispatcher: old.dispatcher, number, ..Default::default() },
+            ),
             Some(new) if (&old.sites, old.badge_serial) != (&new.sites, new.badge_serial) => {
                 return None;
             }

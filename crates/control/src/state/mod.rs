@@ -1,6 +1,7 @@
 //! The replicated state. Each field's type owns its rules; `apply` passes commands between them.
 
 mod administration_log;
+mod adoption;
 mod alert_log;
 mod ancestry;
 mod apply;
@@ -38,7 +39,6 @@ mod rack_tokens;
 mod recording_right;
 mod records;
 mod replay;
-mod restore;
 #[cfg(test)]
 mod restore_tests;
 mod revocations;

@@ -37,7 +37,7 @@ impl Rack {
             Operation::from(AddHeadset { user: label.clone(), headset: redemption.headset });
         let Some(device) = snapshot.find_user(&label) else {
             let site = site.map(|id| snapshot.topology.sites[&id].name.to_string());
-            return Ok(Change::from_iter([AddDevice { label, site }.into(), enrolment]));
+            return Ok(Change::from_iter([AddDevice { label, site, id: None }.into(), enrolment]));
         };
         let own_keys = (device.id, HeadsetId(0))..=(device.id, HeadsetId(u32::MAX));
         let was_enrolled = enrolments.headsets.range(own_keys).next().is_some();

@@ -21,7 +21,7 @@ impl Port {
             operations.extend([
                 AddUser { name: user.clone(), site: site.clone(), ..Default::default() }.into(),
                 AddChannel { name: channel, site: site.clone(), ..Default::default() }.into(),
-                AddDevice { label: label.clone(), site }.into(),
+                AddDevice { label: label.clone(), site, id: None }.into(),
                 AddHeadset { user: label, headset: 1 }.into(),
                 Operation::from(AddHeadset { user, headset: 1 }),
             ]);
@@ -193,7 +193,7 @@ fn a_site_limit_covers_devices_and_patches_but_not_their_side_effects() {
         (RemovePatch { channel: "Yard".into(), companions: Vec::new() }.into(), true),
         (SignOut { device: "unit 2".into() }.into(), false),
         (SignOut { device: "unit 1".into() }.into(), true),
-        (Operation::from(AddDevice { label: "unit 3".into(), site: None }), false),
+        (Operation::from(AddDevice { label: "unit 3".into(), site: None, id: None }), false),
     ] {
         let result = port.apply_as_desk("1", (&Change::from(operation.clone())).into());
         let expected = (!is_allowed).then_some(RejectionKind::Forbidden);

@@ -226,7 +226,7 @@ impl<'a> SyncPlanner<'a> {
         } else {
             updates.push(PersonUpdate::Add);
             let (name, site, number) = (name.clone(), site.clone(), new_number);
-            let addition = AddUser { name, site, number, dispatcher: false };
+            let addition = AddUser { name, site, number, dispatcher: false, ..Default::default() };
             self.add_step(Phase::Add, *row, addition.into(), None);
         }
         updates.extend(site.map(|site| PersonUpdate::SetSite { site }));

@@ -23,7 +23,7 @@ fn apply_roster(
 }
 
 fn create_port() -> Snapshot {
-    let device = Operation::from(AddDevice { label: "Unit".into(), site: None });
+    let device = Operation::from(AddDevice { label: "Unit".into(), site: None, id: None });
     let snapshot = Snapshot::default().apply_change(&device.into()).unwrap().snapshot;
     let file = "Medarbejdernr.;Navn;Kanal\n001234;Jan;A\n7;Jan;A\n8;Bo;A\n;Eva;A";
     apply_roster(&snapshot, file.as_bytes(), CREATE).unwrap()

@@ -21,7 +21,7 @@ impl Snapshot {
     ) -> EditResult {
         let id = match self.find_user(name) {
             Some(_) => self.resolve_user_of_kind(name, &[UserKind::Browser])?,
-            None => self.create_user(UserKind::Browser, name, None)?,
+            None => self.create_user(UserKind::Browser, name, None, None)?,
         };
         self.browser_users.insert(id);
         let sites = Vec::from_iter(sites.iter().copied().map(SiteId));

@@ -33,8 +33,9 @@ impl Snapshot {
     }
 
     pub(super) fn add_channel(&mut self, operation: &AddChannel) -> EditResult {
-        self.created.channel_count += 1;
-        let id = ChannelId(self.created.channel_count);
+        let is_used = |id| self.channels.contains_key(&ChannelId(id));
+        let count = &mut self.created.channel_count;
+        let id = ChannelId(allocate_id(EntityKind::Channel, count, operation.id, is_used)?);
         let slice = Arc::new(ChannelSlice {
             id,
             name: insert_name(&mut self.channel_ids, EntityKind::Channel, &operation.name, id)?,

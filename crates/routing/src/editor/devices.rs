@@ -4,8 +4,8 @@ use super::*;
 use crate::operation::{AddDevice, SignIn};
 
 impl Snapshot {
-    pub(super) fn add_device(&mut self, AddDevice { label, site }: &AddDevice) -> EditResult {
-        let id = self.create_user(UserKind::Device, label, None)?;
+    pub(super) fn add_device(&mut self, AddDevice { label, site, id }: &AddDevice) -> EditResult {
+        let id = self.create_user(UserKind::Device, label, None, *id)?;
         self.edit_user(id).site = self.resolve_optional_site(site.as_deref())?;
         Ok(())
     }

@@ -27,6 +27,8 @@ const MAX_HEADSETS_PER_USER: usize = 256;
 pub const MAX_PATCH_SIZE: usize = 32;
 /// The most people with one name.
 const MAX_NAMESAKE_COUNT: usize = 256;
+/// It leaves room for the ids that follow, below those of calls and implicit channels.
+const MAX_REQUESTED_ID: u32 = 1 << 28;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ApplyChangeError {
@@ -46,6 +48,8 @@ pub enum OperationError {
     DuplicateName { kind: EntityKind, name: String },
     #[error("{kind} {name:?} does not exist; check the spelling, or add it first")]
     UnknownName { kind: EntityKind, name: String },
+    #[error("the {kind} id {id} is in use, or outside 1..={MAX_REQUESTED_ID}")]
+    UnavailableId { kind: EntityKind, id: u32 },
     #[error("user {user:?} is not a member of channel {channel:?}")]
     NotMember { user: String, channel: String },
     #[error("from and to must differ, got {0:?} for both")]
@@ -186,6 +190,24 @@ impl Snapshot {
             Operation::PutBrowserUser(operation) => self.put_browser_user(operation, edits),
         }
     }
+}
+
+/// Returns `requested`, or else the next id. `created_count` is the greatest id so far.
+fn allocate_id(
+    kind: EntityKind,
+    created_count: &mut u32,
+    requested: Option<u32>,
+    is_used: impl FnOnce(u32) -> bool,
+) -> EditResult<u32> {
+    let id = match requested {
+        Some(id) if !(1..=MAX_REQUESTED_ID).contains(&id) || is_used(id) => {
+            return Err(OperationError::UnavailableId { kind, id });
+        }
+        Some(id) => id,
+        None => *created_count + 1,
+    };
+    *created_count = id.max(*created_count);
+    Ok(id)
 }
 
 fn require_entity<T>(entity: Option<T>, kind: EntityKind, name: &str) -> EditResult<T> {

@@ -21,7 +21,7 @@ impl Snapshot {
             return Err(OperationError::UnexpectedProfile { name: name.into(), profile });
         }
         require_unused_name(self.find_user(name).is_some(), EntityKind::User, name)?;
-        let id = self.create_user(UserKind::Person, name, None)?;
+        let id = self.create_user(UserKind::Person, name, None, None)?;
         self.edit_user(id).profile = profile;
         self.external_users.insert(id);
         Ok(id)

@@ -60,13 +60,14 @@ impl Snapshot {
         kind: UserKind,
         name: &str,
         number: Option<&str>,
+        id: Option<u32>,
     ) -> EditResult<UserId> {
         if let Some(other) = self.find_user(name) {
             let may_share = [kind, other.kind] == [UserKind::Person; 2];
             require_unused_name(!may_share, EntityKind::User, name)?;
         }
-        self.created.user_count += 1;
-        let id = UserId(self.created.user_count);
+        let is_used = |id| self.users.contains_key(&UserId(id));
+        let id = UserId(allocate_id(EntityKind::User, &mut self.created.user_count, id, is_used)?);
         let user = User { id, kind, unmuted_since: self.revision.version, ..User::default() };
         self.users.insert(id, Arc::new(user));
         self.assign_user_name(id, name, number)?;
@@ -74,11 +75,12 @@ impl Snapshot {
     }
 
     pub(super) fn add_user(&mut self, operation: &AddUser) -> EditResult {
-        let id =
-            self.create_user(UserKind::Person, &operation.name, operation.number.as_deref())?;
+        let number = operation.number.as_deref();
+        let id = self.create_user(UserKind::Person, &operation.name, number, operation.id)?;
         let site = self.resolve_optional_site(operation.site.as_deref())?;
         let user = self.edit_user(id);
         (user.site, user.dispatcher) = (site, operation.dispatcher);
+        user.badge_serial = operation.badge_serial;
         Ok(())
     }
 

@@ -46,6 +46,7 @@ fn the_active_relay_count_follows_the_users_unless_it_is_set() {
         name: format!("user-{index}"),
         site: Some("north".into()),
         dispatcher: false,
+        ..Default::default()
     });
     let mut snapshot = apply_operations(&snapshot, users);
     assert_eq!(count_active_relays(&snapshot), [5, 3]);

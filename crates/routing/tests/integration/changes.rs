@@ -106,3 +106,24 @@ fn names_an_unknown_json_field() {
     let error = serde_json::from_str::<Operation>(json).unwrap_err().to_string();
     assert!(error.contains("listenonly"), "{error}");
 }
+
+#[test]
+fn an_addition_takes_a_requested_id_only_while_that_is_unused() {
+    let add_user = |name: &str, id| {
+        Operation::from(operation::AddUser { name: name.into(), id, ..Default::default() })
+    };
+    let removal = operation::RemoveUser { user: "Anna".into() }.into();
+    let operations = [
+        add_user("Anna", None),
+        add_user("Bo", Some(7)),
+        removal,
+        add_user("Cy", Some(1)),
+        add_user("Dora", None),
+    ];
+    let routes = Snapshot::default().apply_change(&Change::from_iter(operations)).unwrap().snapshot;
+    assert_eq!(["Bo", "Cy", "Dora"].map(|name| routes.find_user(name).unwrap().id.0), [7, 1, 8]);
+    for id in [0, 7, u32::MAX] {
+        let error = routes.apply_change(&add_user("Eva", Some(id)).into()).unwrap_err();
+        assert!(error.to_string().contains(&format!("user id {id} is in use, or outside")));
+    }
+}

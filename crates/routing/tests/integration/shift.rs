@@ -15,7 +15,7 @@ impl Port {
             port.apply(Operation::join_channel(name, name, false));
         }
         for label in ["unit 1", "unit 2"] {
-            port.apply(AddDevice { label: label.into(), site: None });
+            port.apply(AddDevice { label: label.into(), site: None, id: None });
             port.apply(AddHeadset { user: label.into(), headset: 1 });
         }
         port
@@ -186,8 +186,8 @@ fn no_text_is_one_users_name_and_another_users_number() {
     let mut port = Port::new();
     port.apply(add_numbered("Jan", "7"));
     port.apply(add_numbered("9", "9"));
-    port.apply(AddDevice { label: "008".into(), site: None });
-    let device = AddDevice { label: "7".into(), site: None }.into();
+    port.apply(AddDevice { label: "008".into(), site: None, id: None });
+    let device = AddDevice { label: "7".into(), site: None, id: None }.into();
     for operation in [Operation::add_user("07"), device, add_numbered("Bo", "8").into()] {
         assert!(port.get_error(operation).contains("cannot be both"));
     }

@@ -42,7 +42,7 @@ impl Population {
                 Profile::Guest | Profile::Line => {
                     AddExternalUser { name, site, profile, expires_at_ms: None }.into()
                 }
-                _ => AddUser { name, site, dispatcher, number: None }.into(),
+                _ => AddUser { name, site, dispatcher, number: None, ..Default::default() }.into(),
             });
             let headset = HEADSET_IDS[0].0;
             operations.push(AddHeadset { user: user.name.clone(), headset }.into());

@@ -253,7 +253,7 @@ impl Testbed {
     pub fn add_pooled_device(&mut self, label: &str) -> usize {
         let headset = HeadsetId(self.clients.len() as u32);
         self.apply_change([
-            AddDevice { label: label.into(), site: None }.into(),
+            AddDevice { label: label.into(), site: None, id: None }.into(),
             AddHeadset { user: label.into(), headset: headset.0 }.into(),
         ]);
         let id = self.control.get_state().snapshot.find_user(label).unwrap().id;

@@ -70,7 +70,8 @@ pub enum ChannelCommand {
 pub async fn run_command(command: ChannelCommand, context: &Context) -> anyhow::Result<()> {
     let operation: Operation = match command {
         ChannelCommand::Add { name, site, priority, safety_critical, evacuation, recorded } => {
-            AddChannel { name, site, priority, safety_critical, evacuation, recorded }.into()
+            AddChannel { name, site, priority, safety_critical, evacuation, recorded, id: None }
+                .into()
         }
         ChannelCommand::Update {
             channel,

@@ -118,7 +118,7 @@ pub async fn run_command(command: DeviceCommand, context: &Context) -> anyhow::R
         }
     };
     let operation: Operation = match command {
-        DeviceCommand::Add { label, site } => AddDevice { label, site }.into(),
+        DeviceCommand::Add { label, site } => AddDevice { label, site, id: None }.into(),
         DeviceCommand::Update { device, label, site } => {
             let user = require_device(device).await?;
             UpdateUser { user, name: label, site, ..UpdateUser::default() }.into()

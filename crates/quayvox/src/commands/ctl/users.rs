@@ -152,7 +152,7 @@ pub async fn run_command(command: UserCommand, context: &Context) -> anyhow::Res
         } => {
             let number = number.filter(|number| !number.is_empty());
             let user = number.as_ref().map_or(name.clone(), |number| qualify_name(&name, number));
-            let operation = AddUser { name, site, dispatcher, number };
+            let operation = AddUser { name, site, dispatcher, number, ..Default::default() };
             submit_with_badge(operation.into(), user, badge, context).await
         }
         UserCommand::Update { user, name, site, dispatcher, employee } => {

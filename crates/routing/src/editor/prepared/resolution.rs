@@ -24,7 +24,9 @@ fn is_preparable(operation: &Operation) -> bool {
     use Operation::*;
     match operation {
         UpdateUser(update) => update.name.is_none() && update.number.is_none(),
-        _ => matches!(operation, Join(_) | Leave(_) | Move(_) | AddUser(_) | AddChannel(_)),
+        AddUser(add) => add.id.is_none(),
+        AddChannel(add) => add.id.is_none(),
+        _ => matches!(operation, Join(_) | Leave(_) | Move(_)),
     }
 }
 

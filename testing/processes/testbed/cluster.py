@@ -133,6 +133,12 @@ class Cluster(CtlClient):
     def stop_node(self, name, signal_number=signal.SIGKILL):
         self.nodes[name].kill_process(signal_number)
 
+    def replace_disk(self, name):
+        """Kills `name`, and starts it with an empty data directory."""
+        self.stop_node(name)
+        shutil.rmtree(self.nodes[name].data_directory)
+        self.start_node(name)
+
     def enrol_node(self, name, *arguments):
         """Enrols `name` with the token of `ctl node ARGUMENTS`, in place of any earlier node."""
         token, node = self.get_json("node", *arguments)["token"], self.nodes[name]

@@ -8,43 +8,21 @@ alarm.
 import signal
 import time
 
-from testbed import get_case, require, run_scenario, wait_until
+from testbed import get_case, run_scenario
+from testbed.lost_joiner import check_lost_joiner_alarm, interrupt_line, start_crews
 
 
 def run_test(cluster, is_control):
-    cluster.start_cluster(("north",), {"north": 2, "south": 2})
-    cluster.add_crew("Yard", "north", "Ben")
-    cluster.api.apply_change(
-        {"op": "add_channel", "name": "Lift", "safety_critical": True},
-        {"op": "add_user", "name": "Dora", "site": "south"},
-        {"op": "join", "user": "Dora", "channel": "Lift"},
-    )
-    [member] = cluster.start_recorded_headsets("south", "Dora")
-    [worker] = cluster.start_recorded_headsets("north", "Ben")
-    north, south = cluster.relays[:2], cluster.relays[2:]
-    time.sleep(2)
-    if not is_control:
-        cluster.cut_network("local", [worker], north)
-        require(lambda: "south" in str(worker.get_status()["primary"]), "the fallback")
-        time.sleep(2)
-        cluster.heal_network("local")
-    require(lambda: "north" in str(worker.get_status()["standby"]), "two relays of north")
-    time.sleep(4)
+    member, worker = start_crews(cluster, has_fallback=not is_control)
     if get_case("cut") == "cut":
-        cluster.cut_network("wan", south, north + cluster.controls)
-        time.sleep(1)
-        cluster.heal_network("wan")
-    for relay in north if get_case("cut") == "pause" else ():
+        interrupt_line(cluster)
+    for relay in cluster.relays[:2] if get_case("cut") == "pause" else ():
         relay.send_signal(signal.SIGSTOP)
         time.sleep(1)
         relay.send_signal(signal.SIGCONT)
         time.sleep(3)
     time.sleep(5)
-    cluster.cut_network("wifi", [worker])
-    time.sleep(4)
-    cluster.api.apply_change({"op": "move", "user": "Ben", "from": "Yard", "to": "Lift"})
-    if not wait_until(lambda: member.find_events("member_dropped", user="Ben"), 8):
-        return "Dora has no alarm for Ben, who was lost when he joined the lift"
+    return check_lost_joiner_alarm(cluster, member, worker)
 
 
 run_scenario(run_test)

@@ -5,23 +5,11 @@
 import time
 
 from testbed import run_scenario
+from testbed.emergencies import start_behind_isolated_relay
 
 
 def run_test(cluster, is_control):
-    cluster.start_cluster(("south",) * 3, {"north": 2, "south": 2})
-    cluster.add_crew("Gang", "north", "Anna")
-    cluster.api.apply_change({"op": "add_user", "name": "Sam", "dispatcher": True})
-    [dispatcher] = cluster.start_recorded_headsets("south", "Sam")
-    [sender] = cluster.start_recorded_headsets("north", "Anna")
-    cluster.nodes["north-1"].kill_process()
-    relay = cluster.nodes["north-2"]
-    time.sleep(2)
-    if is_control:
-        relay.kill_process()
-    else:
-        others = [node for node in cluster.nodes.values() if node.site == "south"]
-        cluster.cut_network("uplink", [relay], others)
-    time.sleep(5)
+    dispatcher, sender = start_behind_isolated_relay(cluster, kills_relay=is_control)
     start = time.time()
     sender.run_command("emergency")
     dispatcher.require_event("emergency", user="Anna")

@@ -7,24 +7,11 @@ dispatcher, although the headset reaches another site's relays.
 import time
 
 from testbed import run_scenario, wait_until
+from testbed.emergencies import start_behind_isolated_relay
 
 
 def run_test(cluster, is_control):
-    cluster.start_cluster(("south",) * 3, {"north": 2, "south": 2})
-    cluster.add_crew("Gang", "north", "Anna")
-    cluster.api.apply_change({"op": "add_user", "name": "Sam", "dispatcher": True})
-    [dispatcher] = cluster.start_recorded_headsets("south", "Sam")
-    [sender] = cluster.start_recorded_headsets("north", "Anna")
-    cluster.nodes["north-1"].kill_process()
-    relay = cluster.nodes["north-2"]
-    time.sleep(2)
-    if is_control:
-        relay.kill_process()
-    else:
-        cluster.cut_network(
-            "uplink", [relay], [node for node in cluster.nodes.values() if node.site == "south"]
-        )
-    time.sleep(5)
+    dispatcher, sender = start_behind_isolated_relay(cluster, kills_relay=is_control)
     start = time.time()
     assert sender.run_command("emergency")["event"] == "done"
     has_sounded = wait_until(lambda: dispatcher.find_events("emergency", user="Anna"), 20)

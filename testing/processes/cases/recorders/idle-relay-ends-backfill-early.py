@@ -1,25 +1,14 @@
 """As backfill-misses-partner-backlog.py, at a site with three relays: the partner still hears the
 relay that the talker does not use. --control cuts it off from all three."""
 
-import shutil
 import time
 
-from testbed import CONTROLS, RECORDERS, RELAYS, find_tone_intervals, run_scenario, wait_until
+from testbed import CONTROLS, RECORDERS, RELAYS, run_scenario
+from testbed.backfill import check_second_disk_replacement
 
 
 def run_case(cluster, is_control):
     cluster.start_sites({"north": CONTROLS + RELAYS + ["relay-3"] + RECORDERS})
-
-    def replace_disk(name):
-        cluster.stop_node(name)
-        shutil.rmtree(cluster.nodes[name].data_directory)
-        cluster.start_node(name)
-
-    def export_tones():
-        report, path = cluster.export_recording("Crane 4", pressed_at - 1, pressed_at + 3)
-        print(report["warnings"])
-        return find_tone_intervals(path, 700)
-
     cluster.apply_operations({"op": "add_channel", "name": "Crane 4", "recorded": True})
     cluster.add_member("Anna", "Crane 4")
     cluster.stop_node("relay-3")  # Anna attaches to the other two.
@@ -30,15 +19,11 @@ def run_case(cluster, is_control):
     time.sleep(1)
     pressed_at = anna.talk(2)
     time.sleep(4)
-    replace_disk("recorder-1")
+    cluster.replace_disk("recorder-1")
     time.sleep(8)
     cluster.heal_network("partition")
     time.sleep(8)
-    assert wait_until(lambda: not cluster.get_product_problem_kinds()), cluster.get_problem_kinds()
-    assert export_tones(), "recorder-2 lacks the speech"
-    replace_disk("recorder-2")
-    time.sleep(8)
-    return not export_tones() and "the speech is lost, although the status listed no problem"
+    return check_second_disk_replacement(cluster, pressed_at)
 
 
 run_scenario(run_case)

@@ -3,7 +3,6 @@ new disk in turn, with no problem in the status in between. North's older speech
 
 --control omits east."""
 
-import shutil
 import sys
 import time
 
@@ -19,9 +18,7 @@ def replace_disks(cluster, is_control):
     pressed_at = anna.talk(2)
     time.sleep(4)
     for name in RECORDERS:
-        cluster.stop_node(name)
-        shutil.rmtree(cluster.nodes[name].data_directory)
-        cluster.start_node(name)
+        cluster.replace_disk(name)
         time.sleep(15)
         assert wait_until(lambda: not cluster.get_product_problem_kinds()), (
             cluster.get_problem_kinds()

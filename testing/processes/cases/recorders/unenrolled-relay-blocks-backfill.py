@@ -1,7 +1,6 @@
 """A new site has a relay that has not enrolled yet. A recorder with a new disk must still copy from
 its healthy partner. --control omits that relay."""
 
-import shutil
 import time
 
 from testbed import ONE_SITE, find_tone_intervals, run_scenario
@@ -28,9 +27,7 @@ def run_case(cluster, is_control):
             "127.0.2.3:7400",
         )
     time.sleep(6)
-    cluster.stop_node("recorder-1")
-    shutil.rmtree(cluster.nodes["recorder-1"].data_directory)
-    cluster.start_node("recorder-1")
+    cluster.replace_disk("recorder-1")
     time.sleep(45)
     cluster.try_ctl("status")
     print([path.read_text() for path in cluster.directory.glob("port/*/data/backfill.json")])

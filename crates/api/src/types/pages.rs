@@ -1,9 +1,11 @@
 //! The enrolment of workers' pages, and guests.
 
 use jiff::Timestamp;
-use quayvox_routing::{HeadsetId, Profile, SiteId, Topology, UserId, Version};
+use quayvox_routing::{Profile, Version};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+use super::BrowserCredentials;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -32,18 +34,8 @@ pub struct PageLink {
 /// What an enrolled page needs to connect.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PageGrant {
-    pub user: UserId,
-    pub user_name: String,
-    pub headset: HeadsetId,
-    /// The site whose relays are tried first.
-    pub site: SiteId,
-    /// PEM.
-    pub certificate: String,
-    /// PEM.
-    pub ca_certificate: String,
-    /// Only relays.
-    #[schema(value_type = Object)]
-    pub topology: Topology,
+    #[serde(flatten)]
+    pub credentials: BrowserCredentials,
     pub profile: Profile,
     pub is_pooled: bool,
     /// When a guest's access ends.

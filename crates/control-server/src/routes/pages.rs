@@ -172,13 +172,15 @@ async fn enrol_page(
     let mut topology = snapshot.topology.build_headset_slice(&[site]);
     topology.nodes.retain(|_, node| node.role == Role::Relay);
     Ok(Json(PageGrant {
-        user: user.id,
-        user_name: user.name.to_string(),
-        headset,
-        site,
-        certificate,
-        ca_certificate: policy.trusted.to_pem(),
-        topology,
+        credentials: BrowserCredentials {
+            user: user.id,
+            user_name: user.name.to_string(),
+            headset,
+            site,
+            certificate,
+            ca_certificate: policy.trusted.to_pem(),
+            topology,
+        },
         profile: snapshot.get_headset_profile(user.id, headset),
         is_pooled: user.kind == UserKind::Device,
         expires_at: user.expires_at_ms.map(to_timestamp),

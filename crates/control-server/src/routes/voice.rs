@@ -50,13 +50,15 @@ async fn start_voice(
     })?;
     let (user, headset) = (UserId(record.user), HeadsetId(record.headset));
     Ok(Json(VoiceGrant {
-        user,
-        user_name: state.snapshot.users[&user].name.to_string(),
-        headset,
-        site: choose_site(&caller, &state)?,
-        certificate: sign_request(user, headset)?,
-        ca_certificate: policy.trusted.to_pem(),
-        topology: state.snapshot.topology.omit_recorders_and_bridges(),
+        credentials: BrowserCredentials {
+            user,
+            user_name: state.snapshot.users[&user].name.to_string(),
+            headset,
+            site: choose_site(&caller, &state)?,
+            certificate: sign_request(user, headset)?,
+            ca_certificate: policy.trusted.to_pem(),
+            topology: state.snapshot.topology.omit_recorders_and_bridges(),
+        },
         relays: describe_relays(&state),
     }))
 }

@@ -82,15 +82,15 @@ fn a_link_names_a_relay_and_enrols_one_page_which_is_listed_and_revoked() {
     assert_eq!(cluster.post_json("/v1/enrol/page", body), Err(ErrorCode::Forbidden));
     let grant = redeem_link(&cluster, &token, &request).unwrap();
     assert_eq!((grant.profile, grant.is_pooled, grant.expires_at), (Profile::Page, false, None));
-    assert!(grant.topology.nodes.values().all(|node| node.role == Role::Relay));
+    assert!(grant.credentials.topology.nodes.values().all(|node| node.role == Role::Relay));
     let repeated = redeem_link(&cluster, &token.to_lowercase(), &format!("{request}\n"));
-    assert_eq!(repeated.unwrap().headset, grant.headset);
+    assert_eq!(repeated.unwrap().credentials.headset, grant.credentials.headset);
     assert_eq!(redeem_with_new_key(&cluster, &link).err(), Some(ErrorCode::Forbidden));
 
     cluster.run_line("user credentials Anna --output anna.json");
     let profiles = collect_field(&cluster.run_line("enrolment headsets"), "profile");
     assert_eq!(profiles, ["page", "standard"]);
-    cluster.run_line(&format!("user revoke Anna --headset {}", grant.headset));
+    cluster.run_line(&format!("user revoke Anna --headset {}", grant.credentials.headset));
     assert_eq!(redeem_link(&cluster, &token, &request).err(), Some(ErrorCode::Forbidden));
 
     // A headset's token would give a browser a headset's capabilities.
@@ -235,8 +235,11 @@ fn each_endpoint_refuses_the_credentials_of_a_worker_and_of_a_guest() {
             false => Request::post_json(path, &body),
         };
         for bearer_token in [None, Some(token.clone())] {
-            let client =
-                create_client(&cluster, [&grant.certificate, &key.private_key], bearer_token);
+            let client = create_client(
+                &cluster,
+                [&grant.credentials.certificate, &key.private_key],
+                bearer_token,
+            );
             block_on(async {
                 // The certificate itself is accepted.
                 client.send_request(Request::get("/v1/topology")).await.unwrap();

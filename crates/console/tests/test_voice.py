@@ -420,11 +420,23 @@ def test_a_page_that_was_suspended_alarms_until_it_is_acknowledged(voice, voice_
     assert voice.page.evaluate("navigator.locks.query().then(({ held }) => held.length)") == 1
 
 
-def test_a_step_of_the_clock_gives_no_alarm(voice):
+def step_worker_clock(voice):
     [worker] = (worker for worker in voice.page.workers if "voice/worker" in worker.url)
     worker.evaluate("{ const getTime = Date.now; Date.now = () => getTime() + 60_000; } 0")
+
+
+def test_a_step_of_the_clock_gives_no_alarm(voice):
+    step_worker_clock(voice)
     time.sleep(3)
     assert voice.page.locator(".voice-alarm:visible").count() == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only a control node's clock excludes a sleep")
+def test_a_step_of_the_clock_gives_no_alarm_without_a_control_node(voice):
+    voice.page.route("**/v1/session", lambda route: None)
+    step_worker_clock(voice)
+    voice.page.wait_for_timeout(5000)
+    assert voice.page.locator(".voice-alarm:visible").all_inner_texts() == []
 
 
 @pytest.mark.parametrize("is_online", [True, False])

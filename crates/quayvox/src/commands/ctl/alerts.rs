@@ -77,7 +77,7 @@ pub async fn run_command(command: AlertCommand, context: &Context) -> anyhow::Re
                 None if ids.len() == 1 => request.id = ids.pop(),
                 None => request.ids = Some(ids),
             }
-            Request::post_json("/v1/alerts/acknowledge", &request).allow_stale(true)
+            Request::post_json("/v1/alerts/acknowledge", &request).allow_minority()
         }
     };
     context.print_response(request, |alerts: &Vec<_>| format_alerts(alerts)).await

@@ -1,5 +1,5 @@
 """Emergencies are raised and acknowledged while control nodes and relays are killed, paused and cut
-off, and the receiver fails at times. Each event arrives, and first in its order.
+off, and the receiver fails at times. Each event arrives, first in its order, and with one id.
 
 --case SEED draws other faults."""
 
@@ -49,6 +49,10 @@ def run_test(cluster, _is_control):
 
     if not wait_until(lambda: collect_kinds() == [KINDS] * ROUND_COUNT, 60):
         return f"the receiver got {collect_kinds()}"
+    attempts = receiver.find_events("emergency", receiver.attempts)
+    identities = {(event["id"], (event["emergency"]["id"], event["kind"])) for event in attempts}
+    if any(len(set(column)) != len(identities) for column in zip(*identities, strict=True)):
+        return f"ids and events do not correspond one to one: {sorted(identities)}"
     ids = [event["id"] for event in receiver.find_events("emergency")]
     cluster.print_step(f"{len(ids) - len(set(ids))} duplicates of {len(set(ids))} events")
     return None

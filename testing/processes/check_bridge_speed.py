@@ -12,6 +12,7 @@ import json
 import os
 import socket
 import struct
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -21,6 +22,7 @@ from speech_delay import MIN_SPEECH_RMS, measure_delays_ms, summarize_delays
 
 from testbed import Cluster, Headset, get_case, require, run_scenario
 from testbed.audio import SAMPLE_RATE
+from testbed.opus_callers import start_opus_callers
 from testbed.radio import MU_LAW_VALUES, SO_TIMESTAMPNS
 from testbed.telephone import (
     BRIDGE_HOST,
@@ -29,6 +31,7 @@ from testbed.telephone import (
     add_line,
     encode_mu_law,
     list_calls,
+    read_speech,
     resample,
     start_sipp,
     start_telephone_cluster,
@@ -43,10 +46,11 @@ LOADS = {
     "conferences": (20, 20),
     "dialogues": (50, 50),
     "wideband": (50, 50),
+    "opus": (50, 50),
     "everyone": (50, 100),
 }
 # Nobody can follow a call in which both ends always talk, so that load has no target.
-TARGET_LOADS = ["idle", "conferences", "dialogues", "wideband"]
+TARGET_LOADS = ["idle", "conferences", "dialogues", "wideband", "opus"]
 # The speech and the silence of the load "wideband", from asterisk-core-sounds-en-g722.
 PROMPT_DIRECTORY = Path("/usr/share/asterisk/sounds/en_US_f_Allison")
 G722_FILES = ["demo-instruct.g722", "silence/10.g722"]
@@ -186,23 +190,29 @@ def read_cpu_s(process_id: int) -> float:
     return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
 
+def start_callers(
+    cluster: Cluster, load: str, extensions: list[str], is_talking: bool
+) -> subprocess.Popen:
+    arguments = (cluster, extensions, DURATION_S + WARM_UP_S + 10, "-r", "20")
+    if load == "opus":
+        noise = resample(ROOM_NOISE, NARROWBAND_RATE, SAMPLE_RATE)
+        samples = read_speech(SAMPLE_RATE) if is_talking else noise
+        return start_opus_callers(*arguments, samples=samples)
+    if load == "wideband":
+        audio = (PROMPT_DIRECTORY / G722_FILES[not is_talking]).read_bytes()
+        return start_sipp(*arguments, audio=audio, payload_type=9)
+    audio = encode_mu_law(REFERENCE_SPEECH if is_talking else ROOM_NOISE)
+    return start_sipp(*arguments, audio=audio)
+
+
 def measure_load(cluster: Cluster, probe: Probe, name: str) -> list[str]:
     """Prints the figures of one load, and returns the targets that it misses."""
     (channel_count, talker_count), bridge = LOADS[name], cluster.nodes["bridge-1"]
     extensions = [
         f"7{index % channel_count:02}" for index in range(CALL_COUNT * bool(channel_count))
     ]
-    if name == "wideband":
-        payload_type, audio = 9, [(PROMPT_DIRECTORY / file).read_bytes() for file in G722_FILES]
-    else:
-        payload_type, audio = 0, [encode_mu_law(part) for part in (REFERENCE_SPEECH, ROOM_NOISE)]
-    groups = zip([extensions[:talker_count], extensions[talker_count:]], audio, strict=True)
-    duration_s = DURATION_S + WARM_UP_S + 10
-    callers = [
-        start_sipp(cluster, numbers, duration_s, "-r", "20", audio=data, payload_type=payload_type)
-        for numbers, data in groups
-        if numbers
-    ]
+    groups = [(extensions[:talker_count], True), (extensions[talker_count:], False)]
+    callers = [start_callers(cluster, name, *group) for group in groups if group[0]]
     require(lambda: len(list_calls(cluster)) == len(extensions) + 3, "all calls")
     time.sleep(WARM_UP_S)
     start, cpu_s = time.time(), read_cpu_s(bridge.process.pid)

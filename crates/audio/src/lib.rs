@@ -69,6 +69,7 @@ pub fn measure_rms(samples: &[f32]) -> f32 {
 }
 
 /// Limits `sample` to full scale, and replaces NaN with silence.
+#[inline]
 pub fn clamp_sample(sample: f32) -> f32 {
     if sample.is_nan() { 0.0 } else { sample.clamp(-1.0, 1.0) }
 }

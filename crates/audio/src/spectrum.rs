@@ -54,10 +54,13 @@ pub(crate) fn measure_tonal_share(spectrum: &Spectrum) -> f32 {
     /// A bin of Gaussian noise exceeds this about once in 100.
     const MIN_PEAK_RATIO: f32 = 12.0;
     const BAND_BIN_COUNT: usize = 31;
+    let thresholds = spectrum.map(|power| MIN_PEAK_RATIO * power);
     let is_peak = |index: usize| {
         let start = index.saturating_sub(BAND_BIN_COUNT / 2).min(BIN_COUNT - BAND_BIN_COUNT);
-        let band = spectrum[start..][..BAND_BIN_COUNT].iter();
-        band.filter(|power| spectrum[index] > MIN_PEAK_RATIO * **power).count() > BAND_BIN_COUNT / 2
+        let band = thresholds[start..][..BAND_BIN_COUNT].iter();
+        // A count of the samples' width vectorizes.
+        let count: u32 = band.map(|threshold| u32::from(spectrum[index] > *threshold)).sum();
+        count as usize > BAND_BIN_COUNT / 2
     };
     let powers = iter_speech_band_powers(spectrum).zip(RUMBLE_BIN_COUNT..);
     let tonal_power: f32 =

@@ -55,6 +55,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         print_cost(&format!("{name} send"), |index| {
             sender.write_samples(frames[index], |packet| packets.push(packet.to_vec()))
         });
+        print_cost(&format!("{name} send silence"), |_| sender.write_samples(&[0.0; 960], |_| ()));
         print_cost(&format!("{name} receive"), |index| {
             let now = LocalTime::MIN_START + FRAME_DURATION * index as u32;
             let _ = receiver.handle_datagram(now, ([127, 0, 0, 1], 1).into(), &packets[index]);

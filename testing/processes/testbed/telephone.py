@@ -26,6 +26,7 @@ SPEECH_DIRECTORY = Path("/usr/share/pocketsphinx/test/data/librivox")
 BRIDGE_HOST, PBX_HOST = "127.3.0.2", "127.3.0.1"
 # The rate at which speech is compared.
 NARROWBAND_RATE = 8000
+OPUS_PAYLOAD_TYPE = 111
 HOST_NUMBERS = itertools.count(1)
 
 
@@ -257,6 +258,9 @@ def start_sipp(
     scenario = (
         (FILE_DIRECTORY / "caller.xml").read_text().replace("PAYLOAD_TYPE", str(payload_type))
     )
+    if payload_type == OPUS_PAYLOAD_TYPE:
+        media = f"RTP/AVP {payload_type}"
+        scenario = scenario.replace(media, f"{media}\na=rtpmap:{payload_type} opus/48000/2")
     if media_address:
         scenario = re.sub("<nop>.*</nop>", "", scenario).replace("[media_ip]", media_address[0])
         scenario = scenario.replace("[rtpstream_audio_port]", str(media_address[1]))

@@ -96,7 +96,8 @@ impl Microphone {
         for (stored, sample) in frame.samples[self.sample_count..].iter_mut().zip(head) {
             self.dc_sample_count = (self.dc_sample_count + 1.0).min(DC_WINDOW_SAMPLE_COUNT);
             let sample = clamp_sample(*sample);
-            self.dc_offset += (sample - self.dc_offset) / self.dc_sample_count;
+            // The next sample waits for the offset, but not for this division.
+            self.dc_offset += (sample - self.dc_offset) * self.dc_sample_count.recip();
             *stored = clamp_sample(sample - self.dc_offset);
         }
         self.dc_offset *= f32::from(self.dc_offset.abs() >= MIN_DC_OFFSET);

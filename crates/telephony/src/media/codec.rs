@@ -148,11 +148,13 @@ pub(super) enum Encoder {
 
 impl Encoder {
     pub fn new(codec: Codec) -> Result<Self, MediaError> {
+        let config =
+            EncoderConfig { complexity: 0, bits_per_second: 40_000, ..CodecMode::Celt.into() };
         Ok(match codec.get_library_type() {
             Some(library_type) => Self::Waveform(audio_codec::create_encoder(library_type)),
-            // A line has bandwidth to spare, and CELT costs less CPU time and delay than SILK.
+            // A line has bandwidth to spare, and CELT at complexity 0 costs the least CPU time and delay.
             None => Self::Opus(
-                quayvox_audio::Encoder::new(EncoderConfig::from(CodecMode::Celt))
+                quayvox_audio::Encoder::new(config)
                     .map_err(|error| MediaError::new("Opus encoder", error))?,
             ),
         })

@@ -36,9 +36,11 @@ fn compute_kernel(position: f64) -> f32 {
 fn compute_dot_product(samples: &[f32], filter: &[f32]) -> f32 {
     let mut sums = [0.0; 8];
     for (samples, taps) in samples.as_chunks::<8>().0.iter().zip(filter.as_chunks::<8>().0) {
-        sums = std::array::from_fn(|lane| sums[lane] + samples[lane] * taps[lane]);
+        for lane in 0..8 {
+            sums[lane] += samples[lane] * taps[lane];
+        }
     }
-    let [a, b, c, d]: [f32; 4] = std::array::from_fn(|lane| sums[lane] + sums[lane + 4]);
+    let [a, b, c, d] = [0, 1, 2, 3].map(|lane| sums[lane] + sums[lane + 4]);
     (a + c) + (b + d)
 }
 
@@ -98,17 +100,12 @@ impl Downsampler {
         Self { samples: vec![0.0; filter.len() - factor], filter }
     }
 
-    /// The lengths of `input` and `output` have the ratio of the rates. Silence costs no filtering.
+    /// The lengths of `input` and `output` have the ratio of the rates.
     pub fn convert_samples(&mut self, input: &[f32], output: &mut [f32]) {
         self.samples.extend_from_slice(input);
-        if quayvox_audio::measure_peak(&self.samples) == 0.0 {
-            output.fill(0.0);
-        } else {
-            let windows =
-                self.samples.windows(self.filter.len()).step_by(input.len() / output.len());
-            for (sample, window) in output.iter_mut().zip(windows) {
-                *sample = compute_dot_product(window, &self.filter);
-            }
+        let windows = self.samples.windows(self.filter.len()).step_by(input.len() / output.len());
+        for (sample, window) in output.iter_mut().zip(windows) {
+            *sample = compute_dot_product(window, &self.filter);
         }
         self.samples.drain(..input.len());
     }

@@ -10,6 +10,8 @@ use super::{MediaError, PayloadFormat, SrtpKey};
 
 /// A header and 20 ms of any codec.
 const MAX_PACKET_SIZE: usize = 256;
+/// After this many frames of digital silence, each codec has settled, and its last payload repeats.
+const SETTLING_FRAME_COUNT: u32 = 10;
 
 pub struct RtpSender {
     format: PayloadFormat,
@@ -22,6 +24,7 @@ pub struct RtpSender {
     /// The RTP timestamp of the first of `samples`, in samples at 48 kHz.
     position: u64,
     starts_talkspurt: bool,
+    silent_frame_count: u32,
     samples: Vec<f32>,
     payload: Vec<u8>,
 }
@@ -47,6 +50,7 @@ impl RtpSender {
             sequence: (seed >> 49) as u16,
             position: seed >> 32,
             starts_talkspurt: true,
+            silent_frame_count: 0,
             samples: Vec::new(),
             payload: Vec::new(),
         })
@@ -61,7 +65,7 @@ impl RtpSender {
         if format.codec != self.format.codec {
             Self { encoder: self.encoder, resampler: self.resampler, .. } =
                 Self::new(format, 0, None)?;
-            self.starts_talkspurt = true;
+            (self.starts_talkspurt, self.silent_frame_count) = (true, 0);
         }
         self.format = format;
         self.srtp.set_key(key)
@@ -109,6 +113,13 @@ impl RtpSender {
 
     fn encode_frame(&mut self) {
         let frame = &self.samples[..FRAME_SAMPLE_COUNT];
+        if frame.iter().any(|sample| *sample != 0.0) {
+            self.silent_frame_count = 0;
+        } else if self.silent_frame_count == SETTLING_FRAME_COUNT {
+            return;
+        } else {
+            self.silent_frame_count += 1;
+        }
         let Some(resampler) = &mut self.resampler else {
             return self.encoder.encode_frame(frame, &mut self.payload);
         };

@@ -353,3 +353,22 @@ proptest! {
         prop_assert!((measure_rms(&output[38_400..]) / TONE_RMS - 1.0).abs() < 0.2);
     }
 }
+
+#[test]
+fn a_long_silence_stays_silent_and_the_next_sound_starts_whole() {
+    for codec in Codec::ALL {
+        let mut link = Link::new(codec, None);
+        let mut run_tone = |silence_s| {
+            let silence = link.run_for(silence_s, |_| [0.0; 960], |_| Some(0.0));
+            let tone = link.run_for(0.4, |_| create_tone(1000.0), |_| Some(0.0));
+            (measure_rms(&silence[4800..]), measure_rms(&tone[..2880]), tone)
+        };
+        run_tone(0.4);
+        // The sender encodes all of the short silence.
+        let (_, expected_rms, _) = run_tone(0.2);
+        let (noise_rms, onset_rms, tone) = run_tone(30.0);
+        assert!(noise_rms < 5e-4, "{codec:?}: {noise_rms}");
+        assert!((onset_rms / expected_rms - 1.0).abs() < 0.05, "{codec:?}: {onset_rms}");
+        assert!(measure_distortion(&tone[2880..3840], 1000.0) < -20.0, "{codec:?}");
+    }
+}

@@ -39,6 +39,9 @@ No request can be lost or repeated, a bridge that restarts reports an empty set,
 - A dial names the bridge's run, so a restarted bridge does not dial again.
 - A slot that still has an earlier caller's name is not reused, because recordings would attribute the speech wrongly.
 - Two bridges start at different slots, and tell each other which are busy. If both still take one, the call that the routes do not record goes silent, and ends.
+- A slot without a call refuses a mute and any change of its channels, which its next caller would inherit. Resetting it afterwards would undo an acknowledged change.
+- A line with an emergency number has one more slot, `#0`, and that call is exempt from the bridge's `max_calls`. Borrowing another line's slot fails when all are full, and dropping a caller might drop the fire brigade.
+- Bridges report their allowed prefixes, so a number that none can dial is refused, or is a problem in the status, before an emergency needs it.
 
 The engine is driven directly. `HostedClient` would treat a line's digital silence as a dead microphone, and serializes each event to JSON.
 

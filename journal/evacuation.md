@@ -75,3 +75,16 @@ Lowering it for every frame would hide the evacuation behind an open microphone 
 - **Open:** the dispatcher's voice makes all 30 devices of a cell listeners. With 2% or 5% loss, the cell is then overloaded, and other speech is late too ([results](../docs/results.md#evacuation)).
   The probable cause is repair for 30 listeners at once. Less repair on that channel was not tried.
 - Confirmations were spread over 400 ms, so a wearer who confirmed and powered off at once stayed unconfirmed. The spread had no measurable gain, and was removed.
+
+## Lines
+
+Lines first played no evacuation, because a siren would drown a call to the fire brigade, and must not go out on marine VHF. But a worker with only a TETRA radio is at the site too.
+
+| Option | Judgement |
+| --- | --- |
+| The headset's own mix, as if the evacuation were a talker | Its pause is 1 s, so no radio user could speak. A message of 60 s would reach the transmit timeout and lock the line out, and whatever played during a reception would be lost |
+| **The bridge takes the player from the headset, and schedules it** | Chosen. It waits for 0.5 s without a reception, stops before the transmit timeout and continues 5 s later, and then pauses for its own length, or 15 s |
+
+It is 15 dB below speech in either direction, and a talker's lockout does not stop it. A line can opt out; the default errs towards sounding. A line is at the site that it leads to, because a port's
+bridges may all be in one server room. Relays serve only their own site's message, so such a line has the tone and the live voice. A bridge keeps the last message in memory, so a new call does not fetch it again.
+The checker holds lines to promise 9 as it does any device, and fails if a roll call has a line's confirmation.

@@ -89,6 +89,11 @@ impl EvacuationPlayer {
         self.frame_index > self.count_tone_frames() + self.message.len()
     }
 
+    /// Starts the next repetition with the next frame.
+    pub fn skip_pause(&mut self) {
+        self.frame_index = 0;
+    }
+
     fn count_tone_frames(&self) -> usize {
         self.tone.iter().map(|(.., length)| length).sum()
     }

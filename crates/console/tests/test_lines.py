@@ -56,8 +56,11 @@ def test_an_admin_adds_a_line_and_mutes_and_drops_its_caller(browser, tmp_path):
         console.submit_dialog(name="Phone", target="Gate", extension="100")
         expect(console.find_row("Ready")).to_contain_text("Phone")
         console.click_button("Dial")
-        console.submit_dialog(number="112")
-        expect(console.find_row("Could not dial 112")).to_be_visible()
+        dialog = console.page.get_by_role("dialog")
+        dialog.locator("[name=number]").fill("112")
+        dialog.get_by_role("button", name="Dial").click()
+        expect(dialog).to_contain_text("allowed_prefixes")
+        console.page.keyboard.press("Escape")
 
         connection.settimeout(30)
         [bridge] = [node for node in cluster.nodes if node["role"] == "bridge"]

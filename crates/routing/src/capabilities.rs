@@ -68,7 +68,6 @@ const CONSOLE: Capabilities =
     Capabilities { is_worn: false, hears_evacuations: false, is_enrollable: false, ..STANDARD };
 const EXTERNAL: Capabilities =
     Capabilities { safety_access: SafetyAccess::None, is_staff: false, ..STANDARD };
-/// A siren would drown a call to the fire brigade, and must not go out on marine VHF.
 const HOSTED: Capabilities =
     Capabilities { is_worn: false, hears_evacuations: false, is_enrollable: false, ..EXTERNAL };
 
@@ -78,7 +77,8 @@ impl Profile {
             Self::Standard => STANDARD,
             Self::Page => Capabilities { safety_access: SafetyAccess::Listen, ..STANDARD },
             Self::Guest => Capabilities { sees_directory: false, is_confined: true, ..EXTERNAL },
-            Self::Line | Self::Announcement => HOSTED,
+            Self::Line => Capabilities { hears_evacuations: true, ..HOSTED },
+            Self::Announcement => HOSTED,
         }
     }
 

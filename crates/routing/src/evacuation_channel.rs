@@ -24,6 +24,17 @@ impl User {
         self.get_capabilities().is_worn
     }
 
+    /// `is_near` is whether the user's headset is near the relays of `site`. A line is at the site
+    /// that it leads to, if there is one, wherever its bridge is.
+    pub fn hears_evacuation(&self, site: SiteId, is_near: bool) -> bool {
+        match &self.line {
+            Some(slot) => {
+                !slot.line.ignores_evacuations && self.site.map_or(is_near, |own| own == site)
+            }
+            None => is_near && self.get_capabilities().hears_evacuations,
+        }
+    }
+
     /// Returns whether the user may start, end and address an evacuation of `site`.
     pub fn may_evacuate_site(&self, site: SiteId) -> bool {
         self.dispatcher

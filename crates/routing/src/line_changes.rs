@@ -6,7 +6,7 @@ use crate::*;
 
 impl Snapshot {
     /// Returns the operations that turn the `previous` slots, none for a new line, into `slot_count`
-    /// slots of `line`. A call in progress keeps its target.
+    /// slots of `line`, and its emergency slot. A call in progress keeps its target.
     pub fn derive_line_edit(
         &self,
         previous: &[SlotUser],
@@ -16,9 +16,11 @@ impl Snapshot {
         self.check_line_edit(previous, line, slot_count)?;
         let site = self.find_target_site(line.target);
         let site = site.map(|site| self.topology.sites[&site].name.to_string());
-        let surplus = previous.iter().filter(|entry| entry.slot.index >= slot_count);
+        let emergency_index = line.emergency_number.as_ref().map(|_| EMERGENCY_SLOT_INDEX);
+        let indexes = Vec::from_iter((0..slot_count).chain(emergency_index));
+        let surplus = previous.iter().filter(|entry| !indexes.contains(&entry.slot.index));
         let mut operations = derive_line_removal(&Vec::from_iter(surplus.copied()));
-        for index in 0..slot_count {
+        for index in indexes {
             let entry = previous.iter().find(|entry| entry.slot.index == index);
             let call = entry.and_then(|entry| entry.slot.call.as_ref());
             let name = line.build_slot_name(index, call);
@@ -40,7 +42,7 @@ impl Snapshot {
             );
             if call.is_none() {
                 let channels = entry.map_or(&[][..], |entry| &entry.user.channels);
-                operations.extend(self.derive_memberships(&name, channels, line.target));
+                operations.extend(self.derive_memberships(&name, channels, line.target, |_| true));
             }
         }
         Ok(operations)
@@ -78,7 +80,8 @@ impl Snapshot {
         let mut name = slot.line.build_slot_name(slot.index, call.as_ref());
         // Someone may have taken the name while the slot had another.
         if self.find_user(&name).is_some_and(|other| other.id != user.id) {
-            name = format!("{name} [{}]", user.id);
+            let suffix = format!(" [{}]", user.id);
+            name = String::from_iter(name.chars().take(MAX_NAME_LENGTH - suffix.len())) + &suffix;
         }
         let target = match &call {
             Some(call) if call.is_dropped => LineTarget::default(),
@@ -95,20 +98,23 @@ impl Snapshot {
         if user.muted && slot.call.is_some() && !is_same_call {
             operations.push(Operation::unmute_user(&name));
         }
-        operations.extend(self.derive_memberships(&name, &user.channels, target));
+        let can_speak = |id| self.channels[&id].speakers.contains_key(&user.id);
+        operations.extend(self.derive_memberships(&name, &user.channels, target, can_speak));
         operations
     }
 
-    /// Returns the operations after which `user`, now in `channels`, is only in the channel of `target`.
+    /// Returns the operations after which `user`, now in `channels`, is a speaker in only the
+    /// channel of `target`.
     fn derive_memberships(
         &self,
         user: &str,
         channels: &[ChannelId],
         target: LineTarget,
+        can_speak: impl Fn(ChannelId) -> bool,
     ) -> Vec<Operation> {
         let expected = target.channel.map(ChannelId).filter(|id| self.channels.contains_key(id));
         let left = channels.iter().filter(|id| Some(**id) != expected);
-        let joined = expected.filter(|id| !channels.contains(id));
+        let joined = expected.filter(|id| !channels.contains(id) || !can_speak(*id));
         left.map(|id| Operation::leave_channel(user, &self.channels[id].name))
             .chain(joined.map(|id| Operation::join_channel(user, &self.channels[&id].name, false)))
             .collect()

@@ -5,10 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::*;
 
 pub const MAX_CALLS_PER_LINE: u32 = 200;
+/// A line with an `emergency_number` has this slot too, which no other call takes.
+pub const EMERGENCY_SLOT_INDEX: u32 = MAX_CALLS_PER_LINE;
 /// In characters. The rest of a user's name is left to the caller and the slot's number.
 const MAX_LINE_NAME_LENGTH: usize = 48;
 const MAX_CALLER_LENGTH: usize = 32;
@@ -33,6 +36,10 @@ pub struct Line {
     /// `None` for a telephone line.
     #[prost(message, optional, tag = 6)]
     pub radio: Option<Radio>,
+    /// It plays no evacuation, as a public radio channel must not.
+    #[serde(default)]
+    #[prost(bool, tag = 520)]
+    pub ignores_evacuations: bool,
 }
 
 /// Where a line or a call leads: one of the two ids, which may since have been removed.
@@ -232,7 +239,8 @@ pub fn sanitize_caller_text(text: &str) -> String {
     };
     let words = text.split(|character: char| character.is_whitespace() || is_invisible(character));
     let text = Vec::from_iter(words.filter(|word| !word.is_empty()).take(MAX_CALLER_LENGTH));
-    String::from_iter(text.join(" ").chars().take(MAX_CALLER_LENGTH)).trim_end().into()
+    // A user's name is stored in NFC, which can be longer.
+    String::from_iter(text.join(" ").nfc().take(MAX_CALLER_LENGTH)).trim_end().into()
 }
 
 impl Line {
@@ -267,11 +275,18 @@ impl Line {
     /// Returns the name of the user of slot `index`. It never starts with a caller's text, which a
     /// spreadsheet could evaluate and a reader could take for a colleague's name.
     pub fn build_slot_name(&self, index: u32, call: Option<&LineCall>) -> String {
+        let number = if index == EMERGENCY_SLOT_INDEX { 0 } else { index + 1 };
         match (index, call) {
             (0, None) => self.name.clone(),
-            (_, None) => format!("{} #{}", self.name, index + 1),
-            (_, Some(call)) => format!("{} #{}: {}", self.name, index + 1, call.describe_caller()),
+            (_, None) => format!("{} #{number}", self.name),
+            (_, Some(call)) => format!("{} #{number}: {}", self.name, call.describe_caller()),
         }
+    }
+}
+
+impl LineSlot {
+    pub fn is_for_emergencies(&self) -> bool {
+        self.index == EMERGENCY_SLOT_INDEX
     }
 }
 

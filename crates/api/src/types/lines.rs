@@ -27,6 +27,8 @@ pub struct LineRequest {
     pub talk_key: Option<bool>,
     /// The number that an escalated emergency rings.
     pub emergency_number: Option<String>,
+    /// It plays the evacuations of its site; the default is true.
+    pub evacuations: Option<bool>,
     /// This and the following fields make the line a radio; see `Radio`.
     pub rtp_listen: Option<String>,
     pub rtp_send: Option<String>,
@@ -82,6 +84,8 @@ pub struct LineDetails {
     pub max_calls: u32,
     pub talk_key: bool,
     pub emergency_number: Option<String>,
+    /// It plays the evacuations of its site.
+    pub evacuations: bool,
     pub radio: Option<Radio>,
     /// The bridge that runs a radio line now.
     pub active_bridge: Option<String>,
@@ -128,10 +132,18 @@ pub struct BridgeReport {
     pub dial_failures: BTreeMap<String, String>,
     /// Why it can carry no telephone call.
     pub telephone_problem: Option<String>,
+    /// The starts of the numbers that it dials; none without a PBX.
+    pub allowed_prefixes: Vec<String>,
     /// The radio lines whose lease it holds, each with its fault.
     pub radios: BTreeMap<UserId, Option<String>>,
     /// Why it may take no radio line.
     pub radio_problem: Option<String>,
+}
+
+impl BridgeReport {
+    pub fn allows_number(&self, number: &str) -> bool {
+        self.allowed_prefixes.iter().any(|prefix| number.starts_with(prefix))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,6 +170,7 @@ pub struct DirectoryLine {
     pub line: Line,
     /// Its channel or person exists.
     pub has_target: bool,
+    /// The emergency slot is the last, if `line` has an `emergency_number`.
     pub slots: Vec<DirectorySlot>,
 }
 

@@ -33,6 +33,9 @@ pub fn spawn_telephony(
     let mut config: SipConfig = table.clone().try_into().context("bridge.sip is invalid")?;
     config.resolve_paths(&section.base_directory);
     let mut threads = AudioThreads::start(lines.get_clock(), config.max_calls)?;
+    lines.set_allowed_prefixes(
+        config.pbx.iter().flat_map(|pbx| pbx.allowed_prefixes.clone()).collect(),
+    );
     let agent = SipAgent::start(config)?;
     tracing::info!(address = %agent.get_address(), "listening for SIP");
     let serve_calls = move || {
@@ -72,7 +75,11 @@ fn open_call(lines: &Arc<Lines>, incoming: IncomingCall) -> Option<BridgedCall> 
 }
 
 fn dial_number(agent: &SipAgent, Dial { number, headset }: Dial) -> Option<BridgedCall> {
-    match agent.dial_number(&number) {
+    let result = match headset.is_emergency() {
+        true => agent.dial_emergency_number(&number),
+        false => agent.dial_number(&number),
+    };
+    match result {
         Ok(call) => Some(BridgedCall::new(call, headset)),
         Err(error) => {
             headset.close(&error.to_string());

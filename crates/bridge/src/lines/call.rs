@@ -5,18 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use quayvox_audio::AudioSource;
+use quayvox_audio::{AudioSource, FrameSamples};
 use quayvox_headset::{CallState, CallStatus, Event, TalkMode};
 use quayvox_protocol::machine::Timed;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Line, LineCall, UserId};
 
-use super::{Lines, SlotHeadset};
+use super::{EvacuationRepeater, Lines, SlotHeadset};
 
 /// A call that cannot hear or talk for this long from its start ends.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// One that loses every relay, or its channel, for this long ends too, so that the caller does not talk to nobody.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A new call whose slot the routes give to another waits this long, because they may lag.
+const TAKEN_SLOT_TIMEOUT: Duration = Duration::from_secs(1);
 /// An incoming call waits this long for the routes to name its caller, which needs a majority.
 const NAMING_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -65,6 +67,7 @@ pub struct LineHeadset {
     /// The call ends at this time, unless it makes progress.
     deadline: LocalTime,
     close_reason: Option<String>,
+    evacuation: EvacuationRepeater,
 }
 
 impl LineHeadset {
@@ -95,6 +98,7 @@ impl LineHeadset {
             started_at: now,
             deadline: now + CONNECT_TIMEOUT,
             close_reason: None,
+            evacuation: EvacuationRepeater::default(),
         })
     }
 
@@ -224,6 +228,8 @@ impl LineHeadset {
         }
         if is_up && (state != LineState::Connecting || !self.is_answered) {
             self.deadline = now + OUTAGE_TIMEOUT;
+        } else if is_taken && state == LineState::Connecting && !self.call.is_outgoing {
+            self.deadline = self.deadline.min(now + TAKEN_SLOT_TIMEOUT);
         } else if is_taken {
             self.deadline = self.deadline.min(now + CONNECT_TIMEOUT);
         }
@@ -245,13 +251,16 @@ impl LineHeadset {
         self.get_headset_mut().capture_audio(&vec![0.0; samples.len()]);
     }
 
-    /// Returns whether a talker plays in `samples`.
-    pub fn render_audio(&mut self, samples: &mut [f32]) -> bool {
-        let has_talker = self.get_headset_mut().render_audio(samples);
-        if !self.carries_speech() {
+    /// Fills `samples` with the talkers, and with an evacuation that yields to them and to the caller.
+    pub fn render_audio(&mut self, samples: &mut FrameSamples) {
+        let headset = self.headset.as_mut().expect("present until the drop");
+        let has_speech = headset.render_audio(samples, &mut self.evacuation)
+            || headset.stack.engine.is_talking();
+        if self.carries_speech() {
+            self.evacuation.mix_block(samples, has_speech);
+        } else {
             samples.fill(0.0);
         }
-        has_talker && self.carries_speech()
     }
 
     pub fn set_audio_source(&mut self, source: AudioSource) {

@@ -1,7 +1,7 @@
 //! The headset of one slot: the engine, its transport and its socket. Any thread can drive it.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::Context;
 use quayvox_client_core::DeviceClock;
@@ -14,7 +14,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{HeadsetId, Role, UserId};
 use quayvox_transport::HeadsetStack;
 
-use super::{Lines, State};
+use super::{EvacuationRepeater, Lines, State};
 
 /// Bounds the time that one headset takes from the others of its thread.
 const MAX_RECEIVED_DATAGRAM_COUNT: usize = 256;
@@ -49,6 +49,7 @@ pub(crate) struct SlotHeadset {
     input: SampleClock,
     output: SampleClock,
     rendered_block_length: usize,
+    evacuation_message: Arc<Mutex<Vec<u8>>>,
 }
 
 impl SlotHeadset {
@@ -67,7 +68,7 @@ impl SlotHeadset {
         };
         let headset_topology = Arc::new(topology.omit_recorders_and_bridges());
         let config = HeadsetConfig {
-            // Sirens and alarms are for people who can act on them, and must not key a radio.
+            // Emergency and link alarms are for people who can act on them, and must not key a radio.
             plays_cues: false,
             device_delay: std::time::Duration::ZERO,
             ..HeadsetConfig::new(user, HeadsetId(node.id.0), node.site, headset_topology)
@@ -76,6 +77,9 @@ impl SlotHeadset {
         let mut engine = Headset::new(config, rand::random(), now);
         let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
         engine.set_wall_clock(now, unix_time.as_millis() as i64);
+        let evacuation_message = lines.evacuation_message.clone();
+        let bytes = evacuation_message.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        engine.restore_evacuation_message(&bytes);
         Ok(Self {
             user,
             stack: Box::new(HeadsetStack::new(engine, &tls, now)?),
@@ -85,6 +89,7 @@ impl SlotHeadset {
             input: SampleClock::new(),
             output: SampleClock::new(),
             rendered_block_length: 0,
+            evacuation_message,
         })
     }
 
@@ -114,6 +119,9 @@ impl SlotHeadset {
         self.run_due_timers(now);
         let engine = &mut self.stack.engine;
         std::iter::from_fn(|| engine.poll_event()).for_each(&mut handle_event);
+        if let Some(bytes) = engine.poll_message_write() {
+            *self.evacuation_message.lock().unwrap_or_else(PoisonError::into_inner) = bytes;
+        }
         // Nobody can press a button here, so the line talks on whichever channel it is given.
         if engine.find_selected_channel().is_none()
             && let Some(view) = engine.get_view().filter(|view| view.call.is_none())
@@ -140,11 +148,17 @@ impl SlotHeadset {
         self.stack.engine.capture(end_time, samples);
     }
 
-    /// Returns whether a talker plays in `samples`.
-    pub fn render_audio(&mut self, samples: &mut [f32]) -> bool {
+    /// Returns whether a talker plays in `samples`. An evacuation's sound is left to `evacuation`.
+    pub fn render_audio(
+        &mut self,
+        samples: &mut [f32],
+        evacuation: &mut EvacuationRepeater,
+    ) -> bool {
         let now = self.clock.now();
         // After a stall, this drops the frames that have expired meanwhile.
         self.run_due_timers(now);
+        let engine = &mut self.stack.engine;
+        evacuation.update_state(engine.is_evacuating(), engine.take_evacuation_player());
         let previous_length = std::mem::replace(&mut self.rendered_block_length, samples.len());
         let start_time = self.output.advance_position(now, previous_length);
         let had_talker = self.has_talker();

@@ -1,6 +1,7 @@
 //! The lines, as the threads of calls and radios see them: it gives each call a slot and a headset.
 
 mod call;
+mod evacuation;
 mod headset;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 pub use call::{EndReason, LineHeadset, LineState};
+pub use evacuation::EvacuationRepeater;
 pub(crate) use headset::SlotHeadset;
 use quayvox_api::types::{BridgeReport, DirectoryLine, DirectorySlot, LineDirectory};
 use quayvox_node::{Clock, Waker};
@@ -62,6 +64,7 @@ pub(crate) struct State {
     handled_dials: BTreeSet<u32>,
     dial_failures: BTreeMap<String, String>,
     trunk_problem: Option<String>,
+    allowed_prefixes: Vec<String>,
     /// Each announces its power-off until the time.
     closing_headsets: Vec<(LocalTime, SlotHeadset)>,
     has_unreported_change: bool,
@@ -92,6 +95,8 @@ pub struct Lines {
     state: Mutex<State>,
     /// Counts the changes of the directory and the credentials, so that a headset rarely locks `state`.
     generation: AtomicU64,
+    /// The stored evacuation message that a headset has fetched last, so that no call waits for it.
+    evacuation_message: Arc<Mutex<Vec<u8>>>,
 }
 
 impl Lines {
@@ -103,6 +108,7 @@ impl Lines {
             waker,
             state: Mutex::default(),
             generation: 1.into(),
+            evacuation_message: Arc::default(),
         }
     }
 
@@ -127,6 +133,11 @@ impl Lines {
     /// States why no telephone call can be carried, such as a failed registration.
     pub fn set_trunk_problem(&self, problem: Option<String>) {
         self.lock_state().trunk_problem = problem;
+    }
+
+    /// States the starts of the numbers that this bridge dials.
+    pub fn set_allowed_prefixes(&self, prefixes: Vec<String>) {
+        self.lock_state().allowed_prefixes = prefixes;
     }
 
     /// Starts the headset of a call to `extension`.
@@ -166,7 +177,9 @@ impl Lines {
         // Bridges start at different slots, so that simultaneous calls rarely take the same one.
         let bridges = Vec::from_iter(directory.topology.iter_nodes(Role::Bridge));
         let rank = bridges.iter().position(|bridge| bridge.id == self.node).unwrap_or(0);
-        let (before, after) = line.slots.split_at(rank * line.slots.len() / bridges.len().max(1));
+        let emergency_slot_count = usize::from(line.line.emergency_number.is_some());
+        let slots = &line.slots[..line.slots.len().saturating_sub(emergency_slot_count)];
+        let (before, after) = slots.split_at(rank * slots.len() / bridges.len().max(1));
         // A slot that still has the name of an earlier caller must not carry another's speech.
         let free_slots = after.iter().chain(before.iter().rev()).filter(|slot| {
             slot.call.is_none()
@@ -290,6 +303,7 @@ impl Lines {
             calls: state.calls.clone(),
             dialling_users: state.dialling_users.clone(),
             dial_failures: state.dial_failures.clone(),
+            allowed_prefixes: state.allowed_prefixes.clone(),
             telephone_problem: state.trunk_problem.clone(),
             ..BridgeReport::default()
         }

@@ -6,6 +6,8 @@ use std::f32::consts::TAU;
 use quayvox_audio::{FRAME_SAMPLE_COUNT, FrameSamples, SAMPLE_RATE, VoiceDetector};
 use quayvox_routing::Radio;
 
+use crate::lines::EvacuationRepeater;
+
 const BLOCK_MS: u32 = 20;
 pub const SILENCE: FrameSamples = [0.0; FRAME_SAMPLE_COUNT];
 /// The radio stays keyed this long after the last syllable, which may still be in a buffer.
@@ -18,6 +20,8 @@ pub const MAX_ECHO_BLOCK_COUNT: u32 = 1000 / BLOCK_MS;
 pub const HOLD_OFF_BLOCK_COUNT: u32 = 300 / BLOCK_MS;
 /// After a transmit timeout, the channel must be quiet this long, so that a lost frame does not rekey.
 pub const REARM_BLOCK_COUNT: u32 = 200 / BLOCK_MS;
+/// An evacuation waits until the radio has not received for this long, because a sentence has pauses.
+pub const CLEAR_BLOCK_COUNT: u32 = 500 / BLOCK_MS;
 const STUCK_CARRIER_BLOCK_COUNT: u32 = 300_000 / BLOCK_MS;
 /// Two beeps of 120 ms.
 const CUE_PATTERN: [bool; 16] = {
@@ -87,6 +91,9 @@ struct Transmission {
 
 pub struct HalfDuplex {
     config: HalfDuplexConfig,
+    pub evacuation: EvacuationRepeater,
+    /// The blocks since the radio last received.
+    clear_block_count: u32,
     transmission: Option<Transmission>,
     /// The blocks since the unkeying, while the radio's output is ignored.
     guard_block_count: Option<u32>,
@@ -115,6 +122,8 @@ impl HalfDuplex {
     pub fn new(config: HalfDuplexConfig) -> Self {
         Self {
             config,
+            evacuation: EvacuationRepeater::default(),
+            clear_block_count: 0,
             transmission: None,
             guard_block_count: None,
             has_echo: false,
@@ -152,10 +161,26 @@ impl HalfDuplex {
         self.lockout = (self.lockout.map(|count| if has_talker { 0 } else { count + 1 }))
             .filter(|count| *count < REARM_BLOCK_COUNT);
         let is_blocked = self.hold_off_block_count > 0 || self.lockout.is_some();
-        let to_radio = self.transmit_block(input.channel_samples.filter(|_| !is_blocked));
+        self.clear_block_count = received.map_or(self.clear_block_count.saturating_add(1), |_| 0);
+        let speech = input.channel_samples.filter(|_| !is_blocked);
+        let mixed = self.mix_evacuation(speech);
+        let to_radio = self.transmit_block(mixed.as_ref());
         let cue =
             if self.lockout.is_some() { Some(TIMEOUT_CUE) } else { received.map(|_| BUSY_CUE) };
         Output { to_radio, to_channel: self.mix_cue(cue.filter(|_| has_talker), received) }
+    }
+
+    /// An evacuation alone never reaches the transmit timeout, and a lockout does not stop it.
+    fn mix_evacuation(&mut self, speech: Option<&FrameSamples>) -> Option<FrameSamples> {
+        let block_count = self.transmission.as_ref().map_or(0, |current| current.block_count);
+        let final_block_count = block_count + 1 + self.config.lead_block_count + TAIL_BLOCK_COUNT;
+        if final_block_count > self.config.max_transmit_block_count {
+            self.evacuation.interrupt_repetition();
+        }
+        let mut samples = speech.copied().unwrap_or(SILENCE);
+        let has_evacuation = self.clear_block_count >= CLEAR_BLOCK_COUNT
+            && self.evacuation.mix_block(&mut samples, speech.is_some());
+        (has_evacuation || speech.is_some()).then_some(samples)
     }
 
     fn receive_block(&mut self, input: &Input) -> Option<FrameSamples> {

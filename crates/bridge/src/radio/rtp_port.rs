@@ -23,6 +23,7 @@ pub struct RtpPort {
     /// The same socket, for its queue of ICMP errors.
     error_socket: UdpSocket,
     destination: SocketAddr,
+    payload_type: u8,
     sender: RtpSender,
     receiver: RtpReceiver,
     timeout: Option<Duration>,
@@ -81,6 +82,7 @@ impl RtpPort {
             error_socket: socket.try_clone()?,
             socket: RtpSocket::from_socket(socket)?,
             destination,
+            payload_type: PayloadFormat::new(codec).payload_type,
             sender,
             receiver,
             timeout: radio.rtp_timeout_s.map(|seconds| Duration::from_secs(seconds.into())),
@@ -124,6 +126,12 @@ impl RtpPort {
         let received_at = self.receiver.get_last_packet_time();
         if self.failed_at > received_at {
             return Some(format!("{} did not accept the last transmission", self.destination));
+        }
+        if let Some(payload_type) = self.receiver.get_unexpected_payload_type() {
+            let expected = self.payload_type;
+            return Some(format!(
+                "the radio sends RTP payload type {payload_type}, but the line's codec has {expected}"
+            ));
         }
         let timeout = self
             .timeout

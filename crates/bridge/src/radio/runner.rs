@@ -165,7 +165,7 @@ impl Runner {
             let (mut radio_samples, mut channel_samples) = (SILENCE, SILENCE);
             let has_carrier =
                 equipment.read_block([now, due_at], &mut radio_samples, is_receiving)?;
-            let has_talker = headset.render_audio(&mut channel_samples);
+            let has_talker = headset.render_audio(&mut channel_samples, &mut machine.evacuation);
             let channel_samples =
                 (has_talker && now >= first_transmission_at).then_some(&channel_samples);
             let output = machine.process_block(Input {

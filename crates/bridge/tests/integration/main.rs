@@ -1,2 +1,3 @@
+mod evacuation;
 mod half_duplex;
 mod lease;

@@ -25,6 +25,7 @@ import { store } from "../store.js";
  * @property {string | null} user
  * @property {number} max_calls
  * @property {boolean} talk_key
+ * @property {boolean} evacuations
  * @property {string | null} emergency_number
  * @property {{rtp_send: string | null, sound_device: string | null} | null} radio
  * @property {string | null} active_bridge
@@ -93,12 +94,14 @@ function showLineDialog(line) {
     createField("Name", "name", { required: true, value: line?.name ?? "" }),
     ...createTargetFields(line),
     ...(line?.radio ? [] : telephoneFields),
+    createCheckbox("Plays its site's evacuations", "evacuations", line?.evacuations ?? true),
   ];
   return showDialog(line ? `Edit ${line.name}` : "Add telephone line", fields, "Save", (values) =>
     postJson(line ? "/v1/lines/update" : "/v1/lines", {
       key: crypto.randomUUID(),
       ...(line ? { name: line.name, new_name: values.name } : { name: values.name }),
       ...readTarget(values),
+      evacuations: !!values.evacuations,
       ...(!line?.radio && {
         extension: values.extension,
         max_calls: Number(values.maxCalls),

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quayvox_api::types::BridgeReport;
 use quayvox_control::{ChangeCommand, Request};
 use quayvox_routing::operation::SetLine;
 use quayvox_routing::*;
@@ -81,7 +82,48 @@ fn derive_correction(state: &NodeState, entry: SlotUser) -> Option<(String, Vec<
                 && !state.soft.is_online(user.id)
         }
     };
-    has_ended.then(|| (build_actor(bridge), snapshot.derive_call_change(entry, None)))
+    let is_stranded = !recorded.is_dropped
+        && user.channels.is_empty()
+        && snapshot.find_target_name(recorded.target).is_none();
+    let call = (!has_ended).then(|| LineCall { is_dropped: true, ..recorded.clone() });
+    (has_ended || is_stranded)
+        .then(|| (build_actor(bridge), snapshot.derive_call_change(entry, call)))
+}
+
+/// Returns `text` as it is dialled. Fails if each bridge has reported that it does not allow it.
+pub fn check_number(state: &NodeState, field: &str, text: &str) -> Result<String, String> {
+    let number = normalize_dialled_number(field, text)?;
+    let bridges = state.snapshot.topology.iter_nodes(Role::Bridge);
+    let reports = Vec::from_iter(bridges.map(|bridge| state.bridges.get_report(bridge.id)));
+    let may_allow = |report: &Option<Arc<BridgeReport>>| {
+        report.as_ref().is_none_or(|report| report.allows_number(&number))
+    };
+    if reports.is_empty() || reports.iter().any(may_allow) {
+        return Ok(number);
+    }
+    Err(format!(
+        "{field} {number} starts with none of any bridge's bridge.sip.pbx.allowed_prefixes"
+    ))
+}
+
+/// Returns the bridge that should dial `number` for a line of `site`.
+pub fn select_bridge(
+    state: &NodeState,
+    number: &str,
+    site: Option<SiteId>,
+) -> Result<(NodeId, Arc<BridgeReport>), String> {
+    let number = check_number(state, "number", number)?;
+    let bridges = state.snapshot.topology.iter_nodes(Role::Bridge);
+    bridges
+        .filter_map(|bridge| Some((bridge, state.bridges.get_report(bridge.id)?)))
+        .filter(|(_, report)| {
+            !report.is_draining
+                && report.telephone_problem.is_none()
+                && report.allows_number(&number)
+        })
+        .min_by_key(|(bridge, report)| (Some(bridge.site) != site, report.calls.len()))
+        .map(|(bridge, report)| (bridge.id, report))
+        .ok_or(format!("no bridge can dial {number} now"))
 }
 
 /// Returns the operations that make a bridge dial the number of `call`. `line` and `target` default to each other's.
@@ -94,12 +136,8 @@ pub fn derive_dial(
 ) -> Result<Vec<Operation>, String> {
     let number = normalize_dialled_number("number", &call.number)?;
     let snapshot = &state.snapshot;
-    let reports = Vec::from_iter(
-        snapshot
-            .topology
-            .iter_nodes(Role::Bridge)
-            .filter_map(|bridge| Some((bridge, state.bridges.get_report(bridge.id)?))),
-    );
+    let bridges = snapshot.topology.iter_nodes(Role::Bridge);
+    let reports = Vec::from_iter(bridges.filter_map(|bridge| state.bridges.get_report(bridge.id)));
     let mut slots = match line {
         Some(name) => snapshot.find_line(name).ok_or(format!("line {name:?} does not exist"))?,
         None if target.is_none() => return Err("set line, channel or user".into()),
@@ -111,23 +149,19 @@ pub fn derive_dial(
     }
     let free_slots = slots.into_iter().filter(|SlotUser { user, slot }| {
         slot.call.is_none()
-            && reports.iter().all(|(_, report)| !report.calls.contains_key(&user.id))
+            && slot.is_for_emergencies() == call.is_emergency
+            && reports.iter().all(|report| !report.calls.contains_key(&user.id))
     });
     // Bridges give incoming calls the first slots.
     let entry = free_slots
         .max_by_key(|entry| (Some(entry.slot.line.target) == target, entry.slot.index))
         .ok_or("the line is at its limit of calls; drop one, or raise max_calls")?;
-    let usable = reports
-        .iter()
-        .filter(|(_, report)| !report.is_draining && report.telephone_problem.is_none());
-    let (bridge, report) = usable
-        .min_by_key(|(bridge, report)| (Some(bridge.site) != entry.user.site, report.calls.len()))
-        .ok_or("no bridge can dial now; see `quayvox ctl status`")?;
+    let (bridge, report) = select_bridge(state, &number, entry.user.site)?;
     let target = target.unwrap_or(entry.slot.line.target);
     snapshot.find_target_name(target).ok_or("the line's channel or user has been removed")?;
     let call = LineCall {
         id: rand::random(),
-        bridge: bridge.id.0,
+        bridge: bridge.0,
         bridge_run: report.lease.run,
         number,
         is_outgoing: true,

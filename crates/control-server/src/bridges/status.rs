@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quayvox_api::types::{BridgeReport, LineCallDetails, LineDetails, Problem, ProblemKind};
 use quayvox_routing::{Node, NodeId, Role, SlotUser, User};
 
+use super::calls::select_bridge;
 use crate::soft_state::SoftState;
 use crate::state::NodeState;
 
@@ -74,9 +75,10 @@ fn describe_line(
         extension: line.extension.clone(),
         channel: line.target.channel.and(target.clone()),
         user: line.target.user.and(target),
-        max_calls: slots.len() as u32,
+        max_calls: slots.iter().filter(|entry| !entry.slot.is_for_emergencies()).count() as u32,
         talk_key: line.has_talk_key,
         emergency_number: line.emergency_number.clone(),
+        evacuations: !line.ignores_evacuations,
         radio: line.radio.clone(),
         active_bridge: holder.map(|(node, _)| node.name.to_string()),
         problem,
@@ -89,7 +91,13 @@ fn describe_line(
 pub fn check_lines(state: &NodeState, problems: &mut Vec<Problem>) {
     problems.extend(describe_lines(state).into_iter().filter_map(|line| {
         let kind = if line.radio.is_some() { "Radio" } else { "Telephone" };
-        let message = format!("{kind} line {:?} is dead: {}.", line.name, line.problem?);
+        let message = match line.problem {
+            Some(problem) => format!("{kind} line {:?} is dead: {problem}.", line.name),
+            None => {
+                let error = select_bridge(state, &line.emergency_number?, None).err()?;
+                format!("{kind} line {:?} cannot ring for an emergency: {error}.", line.name)
+            }
+        };
         Some(Problem::new(ProblemKind::BridgeLineDead, &line.name, message))
     }));
 }

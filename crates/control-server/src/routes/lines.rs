@@ -6,7 +6,7 @@ use quayvox_routing::*;
 
 use super::directory::require_user;
 use super::prelude::*;
-use crate::bridges::calls::derive_dial;
+use crate::bridges::calls::{check_number, derive_dial};
 use crate::bridges::status::describe_lines;
 
 const DEFAULT_MAX_CALLS: u32 = 10;
@@ -35,7 +35,7 @@ async fn list_lines(caller: Caller) -> JsonResult<Vec<LineDetails>> {
     responses((status = OK, body = Acknowledgement)))]
 async fn add_line(caller: Admin, Json(request): Json<LineRequest>) -> JsonResult<Acknowledgement> {
     let answer = submit_derived(&caller, &request.key, ("add line", &request), |state| {
-        derive_edit(&state.snapshot, &[], &request)
+        derive_edit(state, &[], &request)
     })
     .await?;
     wait_for_bridges(&caller, &answer.0).await;
@@ -50,7 +50,7 @@ async fn update_line(
     Json(request): Json<LineRequest>,
 ) -> JsonResult<Acknowledgement> {
     let answer = submit_derived(&caller, &request.key, ("update line", &request), |state| {
-        derive_edit(&state.snapshot, &require_line(&state.snapshot, &request.name)?, &request)
+        derive_edit(state, &require_line(&state.snapshot, &request.name)?, &request)
     })
     .await?;
     wait_for_bridges(&caller, &answer.0).await;
@@ -141,10 +141,10 @@ async fn submit_derived(
     derive_operations: impl Fn(&NodeState) -> HttpResult<Vec<Operation>>,
 ) -> JsonResult<Acknowledgement> {
     let intent = serde_json::to_string(&intent).ok();
+    let build_key = |index| if index == 0 { key.into() } else { format!("{key} {index}") };
     let mut attempt_index = 0;
     loop {
-        let attempt_key =
-            if attempt_index == 0 { key.into() } else { format!("{key} {attempt_index}") };
+        let attempt_key = build_key(attempt_index);
         let state = caller.read_state().await?;
         let is_retry = state.has_key(&caller.actor, &attempt_key);
         let operations = if is_retry { Vec::new() } else { derive_operations(&state)? };
@@ -158,14 +158,18 @@ async fn submit_derived(
             Ok(Revision { lineage, version }) => {
                 return Ok(Json(Acknowledgement { version, lineage, key: key.into() }));
             }
-            Err(error)
-                if error.0.code == ErrorCode::Conflict
-                    && attempt_index < MAX_ATTEMPT_COUNT
-                    && matches!(
-                        caller.get_state().get_key_result(&caller.actor, &attempt_key),
-                        Some(Err(_))
-                    ) => {}
-            Err(error) => return Err(error),
+            Err(error) => {
+                let current = caller.get_state();
+                // A call renames its slot, so a change that it overtakes can also fail on that name.
+                let is_overtaken = error.0.code == ErrorCode::Conflict
+                    || !is_retry && current.snapshot.revision != state.snapshot.revision
+                    || current.has_key(&caller.actor, &build_key(attempt_index));
+                let result = current.get_key_result(&caller.actor, &attempt_key);
+                let is_rejected = matches!(result, Some(Err(_)));
+                if !(is_overtaken && is_rejected && attempt_index < MAX_ATTEMPT_COUNT) {
+                    return Err(error);
+                }
+            }
         }
     }
 }
@@ -211,16 +215,19 @@ fn resolve_target(
 }
 
 fn derive_edit(
-    snapshot: &Snapshot,
+    state: &NodeState,
     previous: &[SlotUser],
     request: &LineRequest,
 ) -> HttpResult<Vec<Operation>> {
+    let snapshot = &state.snapshot;
+    let old_number = previous.first().and_then(|entry| entry.slot.line.emergency_number.as_ref());
     let mut line = previous.first().map(|entry| entry.slot.line.clone()).unwrap_or_default();
     if let Some(name) = request.new_name.as_ref().or(previous.is_empty().then_some(&request.name)) {
         line.name = normalize_name(EntityKind::User, name).map_err(HttpError::invalid)?.to_string();
     }
     line.target = resolve_target(snapshot, &request.channel, &request.user)?.unwrap_or(line.target);
     line.has_talk_key = request.talk_key.unwrap_or(line.has_talk_key);
+    line.ignores_evacuations = request.evacuations.map_or(line.ignores_evacuations, |plays| !plays);
     let mut radio = line.radio.take().unwrap_or_default();
     for (field, text) in [
         (&mut line.extension, &request.extension),
@@ -248,11 +255,17 @@ fn derive_edit(
         radio.bridge = bridge.map(|node| node.id.0);
     }
     line.radio = (radio != Radio::default()).then_some(radio);
-    let default_count = match previous.iter().map(|entry| entry.slot.index).max() {
+    let call_slots = previous.iter().filter(|entry| !entry.slot.is_for_emergencies());
+    let default_count = match call_slots.map(|entry| entry.slot.index).max() {
         Some(index) => index + 1,
         None if line.radio.is_some() => 1,
         None => DEFAULT_MAX_CALLS,
     };
     let slot_count = request.max_calls.unwrap_or(default_count);
-    snapshot.derive_line_edit(previous, &line, slot_count).map_err(HttpError::invalid)
+    let operations =
+        snapshot.derive_line_edit(previous, &line, slot_count).map_err(HttpError::invalid)?;
+    if let Some(number) = line.emergency_number.as_ref().filter(|new| Some(*new) != old_number) {
+        check_number(state, "emergency_number", number).map_err(HttpError::invalid)?;
+    }
+    Ok(operations)
 }

@@ -132,6 +132,12 @@ impl Headset {
         self.evacuations.sounding.is_some()
     }
 
+    /// For a shell that schedules an evacuation's sound itself, and calls this before each `render`.
+    /// Each start, new message and all-clear gives a new player.
+    pub fn take_evacuation_player(&mut self) -> Option<Box<EvacuationPlayer>> {
+        self.listener.evacuation_player.take()
+    }
+
     /// Tells the roll call that the wearer has the evacuation. It keeps sounding, with longer pauses.
     pub fn confirm_evacuation(&mut self, now: LocalTime) -> Result<(), EvacuationError> {
         self.evacuations.sounding.ok_or(EvacuationError::NotActive)?;
@@ -144,14 +150,13 @@ impl Headset {
         Ok(())
     }
 
-    /// A console's browser is at no site.
     fn is_at_site(&self, site: SiteId) -> bool {
-        (self.connections.get_site() == site || self.store.get_record().near_site == Some(site.0))
-            && self
-                .views
-                .applied
-                .as_ref()
-                .is_none_or(|view| view.user.get_capabilities().hears_evacuations)
+        let is_near = self.connections.get_site() == site
+            || self.store.get_record().near_site == Some(site.0);
+        self.views
+            .applied
+            .as_ref()
+            .map_or(is_near, |view| view.user.hears_evacuation(site, is_near))
     }
 
     /// A device that is returned after a confirmation needs no other, but a new holder's does.

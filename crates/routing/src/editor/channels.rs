@@ -117,6 +117,7 @@ impl Snapshot {
         edits: &mut RightEdits,
     ) -> EditResult {
         let (user, channel) = self.resolve_member(&operation.user, &operation.channel)?;
+        self.check_idle_slot(user, lines::SlotEdit::Leave(channel))?;
         self.remove_member(user, channel, edits);
         Ok(())
     }
@@ -159,9 +160,12 @@ impl Snapshot {
             user.channels.insert(index, channel.id);
             channel.listeners.insert(user.id);
         }
-        let external_user = (!user.get_capabilities().is_staff).then_some(user.id);
+        let external_user = (!user.get_capabilities().is_staff).then_some((user.id, channel.id));
         membership.set_speak_right(may_speak, edits);
-        external_user.map_or(Ok(()), |id| self.check_memberships(id))
+        external_user.map_or(Ok(()), |(id, channel)| {
+            self.check_idle_slot(id, lines::SlotEdit::Join(channel))?;
+            self.check_memberships(id)
+        })
     }
 
     /// Returns whether the user had the speak right.

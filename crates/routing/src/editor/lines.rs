@@ -3,6 +3,13 @@
 use super::*;
 use crate::operation::{SetLine, SetLineCall};
 
+pub(super) enum SlotEdit {
+    Mute,
+    /// It has been applied.
+    Join(ChannelId),
+    Leave(ChannelId),
+}
+
 impl Snapshot {
     pub(super) fn set_line(&mut self, SetLine { user, line, index }: &SetLine) -> EditResult {
         let user = self.require_user(user)?.clone();
@@ -29,6 +36,34 @@ impl Snapshot {
         self.edit_user(user.id).line =
             Some(Arc::new(LineSlot { call: call.clone(), ..slot.clone() }));
         Ok(())
+    }
+
+    /// Fails if `user` is a telephone slot without a call, and `edit` leaves it other than an
+    /// unmuted speaker in just its line's channel.
+    pub(super) fn check_idle_slot(&self, user: UserId, edit: SlotEdit) -> EditResult {
+        let user = &self.users[&user];
+        let slot = user.line.as_deref();
+        let Some(slot) = slot.filter(|slot| slot.call.is_none() && slot.line.radio.is_none())
+        else {
+            return Ok(());
+        };
+        let target = slot.line.target.channel.map(ChannelId);
+        let is_allowed = match edit {
+            SlotEdit::Mute => false,
+            // The line takes no call until an update, and the removal of its channel can be undone.
+            _ if target.is_some_and(|id| !self.channels.contains_key(&id)) => true,
+            SlotEdit::Join(channel) => {
+                target == Some(channel) && self.channels[&channel].speakers.contains_key(&user.id)
+            }
+            SlotEdit::Leave(channel) => target != Some(channel),
+        };
+        if is_allowed {
+            return Ok(());
+        }
+        Err(OperationError::InvalidLine(format!(
+            "{:?} has no call, so this would apply to its next caller; wait for a call, or let an admin update line {:?}",
+            user.name, slot.line.name
+        )))
     }
 
     /// Fails if two lines would take the same calls, or transmit to the same radio.

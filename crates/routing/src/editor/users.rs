@@ -143,6 +143,8 @@ impl Snapshot {
         // A redundant unmute must not renew `speak_since`, which would end a burst in progress.
         if self.users[&id].muted == muted {
             return Ok(());
+        } else if muted {
+            self.check_idle_slot(id, lines::SlotEdit::Mute)?;
         }
         let renewed_at = (!muted).then_some(self.revision.version);
         let user = self.edit_user(id);

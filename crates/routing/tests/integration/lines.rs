@@ -224,3 +224,77 @@ fn a_dialled_number_may_have_separators_but_no_letters() {
         assert_eq!(normalize_dialled_number("number", text).ok().as_deref(), expected, "{text}");
     }
 }
+
+proptest::proptest! {
+    #![proptest_config(proptest::test_runner::Config {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..Default::default()
+    })]
+
+    /// NFC expands U+0344, U+0958, U+FB2C and U+1D160.
+    #[test]
+    fn any_caller_gives_its_slot_a_valid_name(
+        texts in proptest::array::uniform2("[\u{344}\u{958}\u{fb2c}\u{1d160}]{0,40}.{0,40}"),
+    ) {
+        let idle = put_line(&create_port(), "", build_telephone(&"L".repeat(48), 1), 1).unwrap();
+        let call = LineCall { number: texts[1].clone(), ..build_call(&texts[0], 1) };
+        let busy = set_call(&idle, Some(call.clone())).unwrap();
+        let dropped = set_call(&busy, Some(LineCall { is_dropped: true, ..call })).unwrap();
+        assert_eq!(describe_slots(&set_call(&dropped, None).unwrap()), describe_slots(&idle));
+    }
+}
+
+#[test]
+fn refuses_each_edit_of_an_idle_slot_that_its_next_caller_would_inherit() {
+    let idle = put_line(&create_port(), "", build_telephone("Phone", 1), 2).unwrap();
+    let busy = set_call(&idle, Some(build_call("", 1))).unwrap();
+    let edits: [fn(&str) -> Operation; 5] = [
+        |user| Operation::mute_user(user),
+        |user| Operation::join_channel(user, "Yard", false),
+        |user| Operation::join_channel(user, "Gate", true),
+        |user| Operation::leave_channel(user, "Gate"),
+        |user| Move { user: user.into(), from: "Gate".into(), to: "Yard".into() }.into(),
+    ];
+    for build_edit in edits {
+        for user in ["Phone", "Phone #2"] {
+            let error = apply_operations(&idle, vec![build_edit(user)]).unwrap_err();
+            assert!(error.contains("has no call"), "{error}");
+        }
+        let edited = apply_operations(&busy, vec![build_edit("Phone #1: 2001")]).unwrap();
+        let ended = set_call(&edited, None).unwrap();
+        assert_eq!(describe_slots(&ended), describe_slots(&idle));
+        assert!(is_heard(&ended, "Phone", "Anna"), "{:?}", build_edit("Phone"));
+    }
+}
+
+#[test]
+fn an_emergency_number_adds_a_slot_beside_those_of_max_calls() {
+    let line = Line { emergency_number: Some("112".into()), ..build_telephone("Phone", 1) };
+    let small = put_line(&create_port(), "", line.clone(), 1).unwrap();
+    assert_eq!(describe_slots(&small), ["Phone in Gate", "Phone #0 in Gate"]);
+    let large = put_line(&small, "Phone", line, MAX_CALLS_PER_LINE).unwrap();
+    assert_eq!(large.iter_line_slots().filter(|entry| entry.slot.is_for_emergencies()).count(), 1);
+    let cleared = put_line(&large, "Phone", build_telephone("Phone", 1), 1).unwrap();
+    assert_eq!(describe_slots(&cleared), ["Phone in Gate"]);
+}
+
+#[test]
+fn a_line_hears_the_evacuations_of_its_own_site_unless_it_ignores_them() {
+    let site = Some("south".into());
+    let operations = vec![
+        Operation::add_site("south"),
+        AddChannel { name: "Quay".into(), site, ..Default::default() }.into(),
+    ];
+    let port = apply_operations(&create_port(), operations).unwrap();
+    // The bridge is at the first site. Only channel 4 has a site.
+    let sites = Vec::from_iter(port.topology.sites.keys().copied());
+    for (channel, ignores_evacuations, expected) in
+        [(1, false, [true, false]), (4, false, [false, true]), (4, true, [false, false])]
+    {
+        let line = Line { ignores_evacuations, ..build_telephone("Phone", channel) };
+        let snapshot = put_line(&port, "", line, 1).unwrap();
+        let user = snapshot.find_user("Phone").unwrap();
+        assert_eq!([0, 1].map(|index| user.hears_evacuation(sites[index], index == 0)), expected);
+        assert!(!user.is_on_roll_calls());
+    }
+}

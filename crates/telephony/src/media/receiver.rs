@@ -21,6 +21,8 @@ const MAX_DIGIT_COUNT: usize = 32;
 const MAX_DIGIT_EVENT: u8 = 15;
 /// RFC 3389. It shows that the sender is alive, and plays as silence.
 const COMFORT_NOISE_PAYLOAD_TYPE: u8 = 13;
+/// RTCP on the port of RTP reads as these (RFC 5761, section 4).
+const RTCP_PAYLOAD_TYPES: std::ops::RangeInclusive<u8> = 64..=95;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DropReason {
@@ -60,6 +62,7 @@ pub struct RtpReceiver {
     /// The RTP timestamps of the latest two events. All packets of an event have the same one.
     event_timestamps: [Option<u32>; 2],
     digits: VecDeque<char>,
+    unexpected_payload_type: Option<u8>,
     counters: ReceiverCounters,
 }
 
@@ -82,6 +85,7 @@ impl RtpReceiver {
             resampler: Upsampler::new(format.codec.get_sample_rate()),
             event_timestamps: [None; 2],
             digits: VecDeque::new(),
+            unexpected_payload_type: None,
             counters: ReceiverCounters::default(),
         })
     }
@@ -167,6 +171,7 @@ impl RtpReceiver {
             .map_err(|_| DropReason::Malformed)?;
         let payload_type = packet.payload_type();
         if payload_type == self.format.payload_type {
+            self.unexpected_payload_type = None;
             if self.sender.replace(sender).is_some_and(|previous| previous.ssrc != sender.ssrc) {
                 self.buffer.restart_stream();
             }
@@ -174,6 +179,10 @@ impl RtpReceiver {
         } else if Some(payload_type) == self.format.event_payload_type {
             self.handle_event(packet.timestamp(), packet.payload())?;
         } else if payload_type != COMFORT_NOISE_PAYLOAD_TYPE {
+            // A keep-alive has an unknown type and no payload (RFC 6263, section 4.6).
+            if !packet.payload().is_empty() && !RTCP_PAYLOAD_TYPES.contains(&payload_type) {
+                self.unexpected_payload_type = Some(payload_type);
+            }
             return Err(DropReason::UnknownPayloadType);
         }
         // Some senders give events an SSRC of their own, which must not restart the audio.
@@ -220,6 +229,11 @@ impl RtpReceiver {
     /// Returns the address of the latest accepted sender.
     pub fn get_source(&self) -> Option<SocketAddr> {
         self.sender.map(|sender| sender.address)
+    }
+
+    /// Returns the payload type of the latest media packet, if that is not the configured one.
+    pub fn get_unexpected_payload_type(&self) -> Option<u8> {
+        self.unexpected_payload_type
     }
 
     pub fn get_last_packet_time(&self) -> Option<LocalTime> {

@@ -103,10 +103,13 @@ impl Shared {
     pub fn create_call(
         &self,
         peer: IpAddr,
-    ) -> Result<(Call, CallLink, Negotiator, OwnedSemaphorePermit), DialError> {
+        is_emergency: bool,
+    ) -> Result<(Call, CallLink, Negotiator, Option<OwnedSemaphorePermit>), DialError> {
         let config = &self.config;
-        let permit = (self.call_permits.clone().try_acquire_owned())
-            .map_err(|_| DialError::TooManyCalls(config.max_calls))?;
+        let permit = self.call_permits.clone().try_acquire_owned().ok();
+        if permit.is_none() && !is_emergency {
+            return Err(DialError::TooManyCalls(config.max_calls));
+        }
         let ports =
             MediaPorts::bind(config).map_err(|error| DialError::Sockets(error.to_string()))?;
         let address = SocketAddr::new(config.get_public_address(), ports.rtp_port);
@@ -172,7 +175,12 @@ impl SipAgent {
     }
 
     pub fn dial_number(&self, number: &str) -> Result<Call, DialError> {
-        outgoing::dial_number(&self.shared, number)
+        outgoing::dial_number(&self.shared, number, false)
+    }
+
+    /// Like `dial_number`, but it may exceed `max_calls`.
+    pub fn dial_emergency_number(&self, number: &str) -> Result<Call, DialError> {
+        outgoing::dial_number(&self.shared, number, true)
     }
 
     /// While it drains, the agent refuses new calls and is not registered. Calls continue.

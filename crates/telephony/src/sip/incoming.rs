@@ -155,7 +155,7 @@ fn offer_call(
     let (source, transport) = get_source(transaction)
         .ok_or_else(|| Refusal::new(StatusCode::Forbidden, "the source is unknown"))?;
     shared.lock_authenticator().authenticate_request(source, request)?;
-    let (call, link, mut negotiator, permit) = (shared.create_call(source))
+    let (call, link, mut negotiator, permit) = (shared.create_call(source, false))
         .map_err(|error| Refusal::new(StatusCode::ServiceUnavailable, error))?;
     let acceptance =
         Acceptance::negotiate(request, &mut negotiator, shared.config.session_interval_s)?;
@@ -179,7 +179,7 @@ fn offer_call(
         negotiator,
         timer: acceptance.timer,
         answer_sequence: acceptance.answer_sequence,
-        permit: Some(permit),
+        permit,
     };
     // `rsipstack` adds the transport of the first hop to the target, which is wrong behind a proxy.
     if request.header_value("Record-Route").is_some() {

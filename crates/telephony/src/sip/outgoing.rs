@@ -76,7 +76,11 @@ pub(super) fn create_uri(
     }
 }
 
-pub(super) fn dial_number(shared: &Arc<Shared>, number: &str) -> Result<Call, DialError> {
+pub(super) fn dial_number(
+    shared: &Arc<Shared>,
+    number: &str,
+    is_emergency: bool,
+) -> Result<Call, DialError> {
     let pbx = shared.config.pbx.as_ref().ok_or(DialError::NoPbx)?;
     if !is_number(number) {
         return Err(DialError::InvalidNumber(number.into()));
@@ -84,7 +88,8 @@ pub(super) fn dial_number(shared: &Arc<Shared>, number: &str) -> Result<Call, Di
     if !pbx.allowed_prefixes.iter().any(|prefix| number.starts_with(prefix)) {
         return Err(DialError::PrefixNotAllowed(number.into()));
     }
-    let (call, link, mut negotiator, permit) = shared.create_call(pbx.address.ip())?;
+    let (call, link, mut negotiator, permit) =
+        shared.create_call(pbx.address.ip(), is_emergency)?;
     let invite = InviteOption {
         caller: Uri { params: Vec::new(), ..pbx.create_uri(Some(&pbx.username)) },
         callee: pbx.create_uri(Some(number)),
@@ -103,7 +108,7 @@ async fn run_call(
     invite: InviteOption,
     mut link: CallLink,
     negotiator: Negotiator,
-    permit: OwnedSemaphorePermit,
+    permit: Option<OwnedSemaphorePermit>,
 ) {
     let mut timer = SessionTimer::start(shared.config.session_interval_s, true);
     let wait_for_hang_up = async { while link.commands.recv().await.is_some() {} };
@@ -118,7 +123,6 @@ async fn run_call(
         Err(reason) => return link.send_update(Update::Ended(reason)),
     };
     timer.handle_response(&response);
-    let permit = Some(permit);
     let mut session =
         Session { shared, dialog, states, link, negotiator, timer, answer_sequence: None, permit };
     let reason = match session.apply_answer(&response.body) {

@@ -15,6 +15,9 @@ from testbed.telephone import (
 
 NAMES = ["Jan Berg", "=1+1 <b>Bo</b>"]
 
+SETTINGS = """peers = [{ address = "127.3.1.0/24" }]
+pbx = { address = "127.3.1.1:5060", username = "bridge", allowed_prefixes = ["40"] }"""
+
 
 def check_safety_refusals(cluster, caller):
     cluster.run_ctl("channel", "add", "Lift", "--safety-critical")
@@ -35,7 +38,7 @@ def check_safety_refusals(cluster, caller):
 
 def run_test(cluster, _):
     cluster.declare_node("recorder-1", "north")
-    start_telephone_cluster(cluster, 'peers = [{ address = "127.3.1.0/24" }]', ["Yard"])
+    start_telephone_cluster(cluster, SETTINGS, ["Yard"])
     cluster.run_ctl("channel", "add", "Gate", "--recorded")
     anna = cluster.create_personal_headset("Anna", ["Gate"], talk_mode="off").start_process()
     start, phones = time.time(), [Softphone(cluster, name) for name in NAMES]

@@ -54,12 +54,11 @@ def run_test(cluster, _is_control):
     if not wait_until(lambda: "the telephone hung up" in bridge.log_path.read_text()):
         return "the telephone's BYE does not end the call"
 
-    for number, cause in [("900", "allowed_prefixes"), ("4099", "404")]:
-        cluster.run_ctl("line", "dial", number, "--channel", "Gate")
-        if not wait_until(
-            lambda cause=cause: cause in str(list_lines(cluster)[0]["last_dial_failure"])
-        ):
-            return f"after dialling {number}, the line is {list_lines(cluster)}"
+    if "allowed_prefixes" not in cluster.try_ctl("line", "dial", "900", "--channel", "Gate").stderr:
+        return "a number without an allowed prefix is not refused"
+    cluster.run_ctl("line", "dial", "4099", "--channel", "Gate")
+    if not wait_until(lambda: "404" in str(list_lines(cluster)[0]["last_dial_failure"])):
+        return f"after dialling an unknown number, the line is {list_lines(cluster)}"
     start_index = len(phone.events)
     cluster.run_ctl("line", "dial", phone.number, "--channel", "Gate")
     if not phone.wait_for_event("CALL_ESTABLISHED", start_index):

@@ -64,6 +64,9 @@ pub struct LineSettings {
     /// The person whom each call rings
     #[arg(long, visible_alias = "person")]
     user: Option<String>,
+    /// It plays its site's evacuations; set false for a public radio channel [default: true]
+    #[arg(long, value_name = "BOOL")]
+    evacuations: Option<bool>,
     /// The number at which the PBX reaches the line
     #[arg(long, value_name = "NUMBER", help_heading = "Telephone")]
     extension: Option<String>,
@@ -123,6 +126,7 @@ impl LineSettings {
             max_calls: self.max_calls,
             talk_key: self.talk_key,
             emergency_number: self.emergency_number,
+            evacuations: self.evacuations,
             rtp_listen: self.rtp_listen,
             rtp_send: self.rtp_send,
             codec: self.codec,

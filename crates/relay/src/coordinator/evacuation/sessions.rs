@@ -83,10 +83,8 @@ impl Coordinator {
         let Some(user) = snapshot.users.get(&snapshot.get_acting_user(session.subject)) else {
             return;
         };
-        // A console's browser is at no site.
         let is_needed = |site| {
-            user.may_evacuate_site(site)
-                || user.get_capabilities().hears_evacuations && session.is_at_site(site)
+            user.may_evacuate_site(site) || user.hears_evacuation(site, session.is_at_site(site))
         };
         let needed = || state.table.iter_active().filter(|active| is_needed(active.get_site()));
         let started = needed().filter(|active| !own.held_ids.contains(&active.id));

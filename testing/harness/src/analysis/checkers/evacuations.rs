@@ -4,6 +4,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use quayvox_routing::Profile;
+
 use super::alerts::{has_lost_all_routes, is_unserved, iter_remaining_nodes};
 use crate::analysis::index::{HistoryIndex, IndexedHeadset};
 use crate::analysis::statistics::Violations;
@@ -30,12 +32,6 @@ pub fn check_evacuations(index: &HistoryIndex, violations: &mut Violations) {
     );
     for headset in &headsets {
         let mut report = |message| report(format!("user {} {message}", headset.spec.id));
-        if headset.spec.profile == quayvox_routing::Profile::Line {
-            let soundings = headset.record.evacuations.soundings.iter();
-            soundings
-                .for_each(|sounding| report(format!("is a line, and sounded {}", sounding.id)));
-            continue;
-        }
         check_soundings(index, headset, &mut report);
         for (ordered, times) in history.evacuations.iter().zip(&quiet_times) {
             if ordered.site == headset.spec.site {
@@ -201,7 +197,8 @@ fn check_log(
                 })
             })
         });
-        let confirming_users = BTreeSet::from_iter(confirming.map(|headset| headset.spec.id));
+        let people = confirming.filter(|headset| headset.spec.profile != Profile::Line);
+        let confirming_users = BTreeSet::from_iter(people.map(|headset| headset.spec.id));
         for user in logged.confirmed_users.iter().filter(|user| !confirming_users.contains(user)) {
             report(format!(
                 "the roll call of {} has a confirmation that user {user} never made",
@@ -233,6 +230,7 @@ fn check_log(
                 None => _ = unlogged_ids.insert(&sounding.id),
                 Some(logged)
                     if record.evacuations.confirmations.iter().any(is_due)
+                        && spec.profile != Profile::Line
                         && is_served_before(history, record, time)
                         && !logged.confirmed_users.contains(&spec.id) =>
                 {

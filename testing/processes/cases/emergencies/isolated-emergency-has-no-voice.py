@@ -1,7 +1,8 @@
 """An emergency from behind an isolated relay must carry voice, or warn the dispatcher.
 
---control kills that relay instead."""
+With --voice, a warning is not enough. --control kills that relay instead."""
 
+import sys
 import time
 
 from testbed import run_scenario
@@ -24,7 +25,8 @@ def run_test(cluster, is_control):
     ]
     summary = f"Sam and Anna heard {heard_s} s, with cues {cues}"
     print(summary)
-    if min(heard_s) < 5 and not {"no_listeners", "not_heard"} & set(cues[0]):
+    is_warned = {"no_listeners", "not_heard"} & set(cues[0])
+    if min(heard_s) < 5 and ("--voice" in sys.argv or not is_warned):
         return summary
 
 

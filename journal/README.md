@@ -16,6 +16,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Recovery of control nodes from old and empty disks](control-recovery.md)
 - [Resuming after a power cut while a relay is dead](resume-without-relays.md)
 - [Control nodes that serve badly, and rebuilding the group](control-rebuild.md)
+- [A restore as an ordinary change](live-restore.md)
 - [Large transfers on a slow line](bulk-transfers.md)
 - [A large change that stops no small one](large-changes.md)
 - [One node's wrong clock](cluster-time.md)

@@ -122,12 +122,14 @@ def test_permanent_change_says_so_and_has_no_undo(console, crew, button_name):
     expect(row.get_by_role("button", name="Undo")).to_have_count(0)
 
 
-def test_restore_discards_the_selection(console, cluster, crew, tmp_path):
-    console.find_member(crew.channel, crew.talker).click()
+def test_restore_keeps_the_selection(console, cluster, crew, tmp_path):
     cluster.capture_ctl_output("backup", f"--output={tmp_path}/port.backup")
+    cluster.run_ctl("leave", crew.listener, crew.channel)
+    expect(console.find_member(crew.channel, crew.listener)).to_have_count(0)
+    console.find_member(crew.channel, crew.talker).click()
     cluster.run_ctl("restore", f"{tmp_path}/port.backup", "--confirm")
-    expect(console.toast).to_contain_text("restored")
-    expect(console.toolbar).to_be_hidden()
+    expect(console.find_member(crew.channel, crew.listener)).to_be_visible()
+    expect(console.toolbar).to_be_visible()
 
 
 @pytest.mark.parametrize("key", ["m", "l"])
@@ -189,12 +191,12 @@ def test_a_badge_change_has_no_undo(console, crew):
     assert console.page.get_by_role("button", name="Undo").count() == 0
 
 
-def test_a_change_before_a_restore_has_no_undo(console, cluster, crew, tmp_path):
+def test_a_change_that_a_restore_reverted_has_no_undo(console, cluster, crew, tmp_path):
+    cluster.capture_ctl_output("backup", f"--output={tmp_path}/port.backup")
     console.find_member(crew.channel, crew.talker).click()
     console.click_button("Mute")
     console.expect_change("Mute")
     expect(console.page.get_by_role("button", name="Undo")).to_have_count(1)
-    cluster.capture_ctl_output("backup", f"--output={tmp_path}/port.backup")
     cluster.run_ctl("restore", f"{tmp_path}/port.backup", "--confirm")
     expect(console.page.get_by_role("button", name="Undo")).to_have_count(0)
 

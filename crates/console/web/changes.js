@@ -175,7 +175,7 @@ export function createChangePane() {
     if (entry.state === "Acknowledged") followEffect(entry);
   }
   renderEntries();
-  // A restore ends every undo.
+  // A new lineage ends every undo.
   subscribeTo("status", renderList);
   subscribeTo("routes", withdrawConflictingUndos);
   const heading = createElement("div", "pane-heading", createElement("h2", {}, "Your changes"));
@@ -249,9 +249,9 @@ export function confirmChange(message) {
 
 /** @type {(change: {version?: number, lineage?: number, summary: string, names?: string[]}) => Promise<Outcome>} */
 export const undoChange = async ({ version, lineage, summary, names }) => {
-  // A restore reuses versions.
+  // A recovery may reuse versions.
   if (store.status && lineage !== store.status.lineage)
-    throw new Error("A backup was restored after this change, so it cannot be undone.");
+    throw new Error("The cluster was recovered after this change, so it cannot be undone.");
   const request = { path: `/v1/changes/${version}/undo`, body: {} };
   return trackChange({ summary: `Undo: ${summary}`, names, revertedVersion: version, request });
 };

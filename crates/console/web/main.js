@@ -173,7 +173,7 @@ async function startSession(token) {
     rebuildFrame(`Your rights were changed to: ${session.role}, ${session.sites.join(", ") || "all sites"}.`);
   }
   // A version of the previous lineage is no precondition in the new one.
-  subscribeTo("lineage", () => rebuildFrame("The routes were restored from a backup."));
+  subscribeTo("lineage", () => rebuildFrame("The cluster was recovered, and its routes were reloaded."));
   document.addEventListener("keydown", handleUndoKey);
   document.addEventListener("keydown", handleAcknowledgeKey);
   holdPageLock();

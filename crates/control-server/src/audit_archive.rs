@@ -206,24 +206,6 @@ impl Archive {
     }
 }
 
-/// Archives the records of a backup's `full` log that a restore omits, because it keeps only `kept`.
-pub fn archive_omitted_records(
-    data_directory: &Path,
-    full: &AuditLog,
-    kept: &AuditLog,
-) -> anyhow::Result<()> {
-    let directory = data_directory.join(DIRECTORY_NAME);
-    let omitted_count = full.get_segments().len() - kept.get_segments().len();
-    for segment in full.get_segments().iter().take(omitted_count) {
-        write_segment(&directory, segment)?;
-    }
-    let Some(last) = full.last().filter(|_| kept.last().is_none()) else { return Ok(()) };
-    let digest = u32::from_be_bytes(last.hash.first_chunk().copied().unwrap_or_default());
-    write_records(&directory, last.get_revision(), digest, || {
-        full.iter_selected(|_| false).collect()
-    })
-}
-
 fn write_segment(directory: &Path, segment: &AuditSegment) -> anyhow::Result<()> {
     let digest = segment.digest as u32;
     write_records(directory, segment.get_last_revision(), digest, || segment.decode_records())
@@ -268,25 +250,6 @@ mod tests {
             state
                 .apply_request(&quayvox_control::Request::new(index.to_string(), &change))
                 .unwrap();
-        }
-    }
-
-    #[test]
-    fn records_that_a_restore_omits_are_archived() {
-        let mut state = State::default();
-        add_users(&mut state, 0..5000);
-        let mut trimmed = state.clone();
-        trimmed.trim_audit(state.audit.get_size() / 2);
-        for kept in [trimmed.audit, AuditLog::default()] {
-            let directory = tempfile::tempdir().unwrap();
-            archive_omitted_records(directory.path(), &state.audit, &kept).unwrap();
-            let entries = directory.path().join(DIRECTORY_NAME).read_dir().unwrap();
-            let row_counts = entries.map(|entry| {
-                let file = std::fs::File::open(entry.unwrap().path()).unwrap();
-                let csv = std::io::read_to_string(flate2::read::GzDecoder::new(file)).unwrap();
-                csv.lines().count() - 1
-            });
-            assert_eq!(row_counts.sum::<usize>() + kept.iter().count(), 5000);
         }
     }
 

@@ -1,12 +1,11 @@
-//! Restores from a backup, which is the encoded replicated state.
+//! Reads a backup, which is the encoded replicated state, and writes one to an empty disk.
 
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
-use quayvox_control::{DeviceId, MAX_REQUEST_SIZE, State, create_genesis_from_backup};
+use quayvox_control::{DeviceId, State, create_genesis_from_backup};
 use quayvox_node::disk::is_same_cluster;
 use quayvox_node::pki::{AuthoritySubject, CertificateAuthority, Subject, TlsCredentials};
 use quayvox_node::trust::split_pem;
@@ -16,42 +15,29 @@ use quayvox_routing::{Node, NodeId, Role, Topology};
 
 /// A restored node gets a new certificate if less than this remains of its own.
 const MIN_CERTIFICATE_LIFETIME: Duration = Duration::from_hours(30 * 24);
-/// The bytes that a restore request needs besides the backup.
-const REQUEST_OVERHEAD: usize = 64 * 1024;
 
-fn decode_backup(backup: &[u8]) -> anyhow::Result<State> {
+pub(crate) fn decode_backup(backup: &[u8]) -> anyhow::Result<State> {
     State::decode(backup)
         .context("the file is not a usable backup; `quayvox ctl backup` writes one")
 }
 
-/// Returns the Unix time, which exceeds the lineage of any earlier restore or forced recovery.
+/// Returns the Unix time, which exceeds the lineage of any earlier recovery.
 pub fn get_min_lineage() -> u32 {
     jiff::Timestamp::now().as_second().try_into().unwrap_or_default()
 }
 
-/// Validates `backup`. If it exceeds one log entry, audit records are dropped, the oldest first,
-/// and then its past roll calls.
-pub fn fit_into_request(mut backup: Bytes) -> anyhow::Result<Bytes> {
-    let mut state = decode_backup(&backup)?;
-    let max_size = MAX_REQUEST_SIZE - REQUEST_OVERHEAD;
-    let encode_trimmed = |mut state: State| {
-        state.record_audit_omission();
-        Bytes::from(state.encode())
-    };
-    if backup.len() > max_size {
-        state.trim_audit(MAX_REQUEST_SIZE / 2);
-        backup = encode_trimmed(state.clone());
-    }
-    if backup.len() > max_size {
-        // The log also holds the snapshot from which it replays.
-        state.audit = Default::default();
-        backup = encode_trimmed(state.clone());
-    }
-    if backup.len() > max_size {
-        state.omit_evacuations();
-        backup = encode_trimmed(state);
-    }
-    Ok(backup)
+/// Returns whether `backup`, which decodes to `state`, is of the cluster with `ca_certificate` and
+/// `topology`. A backup of format 1 or 2 does not name its cluster, so its nodes are compared.
+pub(crate) fn is_own_backup(
+    (backup, state): (&[u8], &State),
+    ca_certificate: &str,
+    topology: &Topology,
+) -> anyhow::Result<bool> {
+    let read_cluster = |pem| AuthoritySubject::from_pem(pem).map(|subject| subject.cluster);
+    Ok(match &State::read_backup_ca_certificate(backup)? {
+        Some(certificate) => read_cluster(certificate)? == read_cluster(ca_certificate)?,
+        None => is_same_cluster(topology, &state.snapshot.topology),
+    })
 }
 
 fn resolve_new_addresses(
@@ -134,15 +120,8 @@ pub fn restore_disk(
     let mut state = decode_backup(&backup)?;
     let mut credentials = Credentials::load(&config.credentials)?;
     let (node, _) = crate::find_own_node(&credentials)?;
-    let is_own_backup = match State::read_backup_ca_certificate(&backup)? {
-        Some(certificate) => {
-            AuthoritySubject::from_pem(&certificate)?.cluster
-                == AuthoritySubject::from_pem(&credentials.tls.ca_certificate)?.cluster
-        }
-        None => is_same_cluster(&credentials.topology, &state.snapshot.topology),
-    };
     ensure!(
-        is_own_backup,
+        is_own_backup((&backup, &state), &credentials.tls.ca_certificate, &credentials.topology)?,
         "the backup is from another cluster than this node's credentials; `quayvox ctl restore` \
          copies its users and channels into a running cluster"
     );
@@ -170,47 +149,4 @@ pub fn restore_disk(
         state.certificates.records.remove(&DeviceId::from(Identity::from(node)));
     }
     Ok(disk.write(&create_genesis_from_backup(state, &new_addresses))?)
-}
-
-/// Returns a state that exceeds one request, and what a restore keeps of it.
-#[cfg(test)]
-fn trim_large_backup() -> [State; 2] {
-    use quayvox_control::{Command, Request};
-    use quayvox_routing::{Change, Operation};
-    let mut state = State::default();
-    state.snapshot.revision.lineage = quayvox_routing::Lineage(1);
-    for name in ["anna", "bo"] {
-        state.apply_request(&Request::new(name, &Change::from(Operation::add_user(name)))).unwrap();
-    }
-    let padding = Command::LogAdministration(" ".repeat(MAX_REQUEST_SIZE - REQUEST_OVERHEAD));
-    state.apply_request(&Request::new("padding", padding)).unwrap();
-    let trimmed = State::decode(&fit_into_request(state.encode().into()).unwrap()).unwrap();
-    [state, trimmed]
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
-fn large_backup_keeps_its_audit_records() {
-    let [expected_count, count] = trim_large_backup().map(|state| state.audit.iter().count());
-    assert!(count == expected_count, "known issue: {count} of {expected_count} records are kept");
-}
-
-#[test]
-fn trimmed_backup_marks_its_missing_audit_records() {
-    let [state, trimmed] = trim_large_backup();
-    assert_eq!([&state, &trimmed].map(|state| state.iter_audit_gaps().count()), [0, 1]);
-    let record = trimmed.administration_log.iter().next_back().unwrap();
-    assert!(record.summary.starts_with("omit the backup's audit records up to version 2"));
-}
-
-#[test]
-fn roll_calls_do_not_keep_a_backup_from_fitting() {
-    use quayvox_control::{EvacuationUpdate, RollCallRow};
-    let rows = vec![RollCallRow { name: "n".repeat(MAX_REQUEST_SIZE), ..Default::default() }];
-    let mut state = State::default();
-    state.evacuations = [EvacuationUpdate { rows, ..Default::default() }].into_iter().collect();
-    let fitted = fit_into_request(state.encode().into()).unwrap();
-    assert!(fitted.len() < MAX_REQUEST_SIZE);
-    let log = State::decode(&fitted).unwrap().administration_log;
-    assert!(log.iter().any(|record| record.summary.starts_with("omit the backup's roll calls")));
 }

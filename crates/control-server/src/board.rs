@@ -262,7 +262,7 @@ pub async fn publish_frames(server: Arc<Server>) {
 }
 
 /// Returns a snapshot and then increments. The stream ends when the caller's token is revoked,
-/// when the node shuts down, and at a restore, which reassigns ids.
+/// when the node shuts down, and at a new lineage, which may reassign ids.
 pub fn open_stream(
     caller: Caller,
     has_alert_changes: bool,

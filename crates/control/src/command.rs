@@ -112,6 +112,7 @@ pub enum Command {
     CancelScheduled(String),
     #[prost(message, tag = 20)]
     RunScheduled(ScheduledRun),
+    /// Only in the logs of releases up to 0.2.1; see [`ChangeCommand::restore`].
     #[prost(message, tag = 21)]
     Restore(Restore),
     /// Records or revokes a sign-in session. A revocation is final.
@@ -271,6 +272,9 @@ pub struct ChangeCommand {
     pub idle_channels: Vec<u32>,
     #[prost(message, optional, tag = 18)]
     pub roster_scope: Option<crate::RosterScope>,
+    /// Set if `change`, which may then be empty, restores a backup. From rules version 4.
+    #[prost(message, optional, boxed, tag = 400)]
+    pub restore: Option<Box<crate::RestoredRecords>>,
 }
 
 /// Which changes to a named user, after `base_version`, are conflicts.
@@ -348,8 +352,7 @@ pub struct Restore {
     /// From `State::encode`.
     #[prost(bytes = "bytes", tag = 1)]
     pub backup: Bytes,
-    /// The new lineage is at least this. Pass the Unix time in seconds, so that it also exceeds
-    /// lineages that only an unreachable relay knows.
+    /// The new lineage is at least this.
     #[prost(uint32, tag = 2)]
     pub min_lineage: u32,
     /// Gives users who were removed after the backup their headsets back.

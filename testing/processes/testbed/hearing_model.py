@@ -267,12 +267,14 @@ class Workload:
         if self.model.routes == self.backup:
             yield from self.generate_patch()
             yield from self.generate_move()
+        # A call with a muted party could end by its silence timeout, which is not modelled.
+        if self.backup.muted_users & set(self.model.call_parties):
+            yield from self.generate_hang_up()
         numbers = self.model.routes.numbers
         hired_users = [user for user in USERS if numbers[user] != self.backup.numbers[user]]
         for user in hired_users:
             self.remove_holder(self.model.find_headset(user))
         self.model.routes = copy.deepcopy(self.backup)
-        self.end_call()
         yield Operation(None, ["restore", "port.backup"])
         if hired_users:
             # Their predecessors have returned with no badge.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quayvox_control::AuditRecord;
+use quayvox_control::{AuditRecord, ScheduledChange};
 use quayvox_routing::*;
 use serde::{Deserialize, Serialize};
 
@@ -174,6 +174,19 @@ impl NameIds {
     }
 }
 
+/// Binds a schedule of a backup to the entities that its restore into `running` creates.
+pub fn translate_schedule_ids(schedule: &mut ScheduledChange, ids: &IdMap, running: &Snapshot) {
+    let Ok(mut bound) = serde_json::from_slice::<NameIds>(&schedule.name_ids) else { return };
+    for id in bound.users.values_mut() {
+        *id = ids.users.get(&UserId(*id)).map_or(UNCREATED_ID, |own| own.0);
+    }
+    for id in bound.channels.values_mut() {
+        *id = ids.channels.get(&ChannelId(*id)).map_or(UNCREATED_ID, |own| own.0);
+    }
+    bound.revision = Some(running.revision);
+    schedule.name_ids = serde_json::to_vec(&bound).expect("its keys are strings").into();
+}
+
 /// Returns the unbound names that were assigned after `revision`, together with the other names of
 /// their entities. Returns `None` if the current snapshot does not determine all `bindings`.
 fn collect_final_assignments(
@@ -192,8 +205,9 @@ fn collect_final_assignments(
     for record in state.audit.iter_from(revision).filter(|later| later.get_revision() > revision) {
         let changes = list_name_changes(&record);
         let may_revert_removal = has_bound_name && record.undone_version.is_some();
-        if (changes.iter().flatten())
-            .any(|key| may_revert_removal || assigned.contains(key) || replaced.contains(key))
+        if record.restored_backup.is_some()
+            || (changes.iter().flatten())
+                .any(|key| may_revert_removal || assigned.contains(key) || replaced.contains(key))
         {
             return None;
         }
@@ -229,7 +243,9 @@ fn bind_by_replay(
             return;
         };
         let keys = BTreeSet::from_iter(list_name_changes(&record).concat());
-        if !keys.is_empty() {
+        if record.restored_backup.is_some() {
+            follow_restore(bindings, &before, &snapshot);
+        } else if !keys.is_empty() {
             let transition = Transition::new(Some(&record), &before, &snapshot);
             for binding in &mut *bindings {
                 let is_affected = binding.get_id().is_some_and(|id| match binding.reference.kind {

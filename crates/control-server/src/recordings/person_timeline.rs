@@ -226,7 +226,9 @@ impl PersonHistory {
     ) {
         let restore = || Some(state.find_restore_record(transition.revision)?.actor.clone());
         let actor = transition.record.as_ref().map(|record| record.actor.clone()).or_else(restore);
-        let cause = if transition.record.is_some() { "" } else { ", a restore" };
+        let is_restore =
+            transition.record.as_ref().is_none_or(|item| item.restored_backup.is_some());
+        let cause = if is_restore { ", a restore" } else { "" };
         let (version, name) = (transition.revision.version, &self.get_user().name);
         let text = format!("Version {version}{cause}: {name} {}.", parts.join(", "));
         self.changes.push(create_event(Kind::RouteChange, time_ms..time_ms, actor, text));

@@ -39,7 +39,7 @@ pub fn find_record_time_ms(state: &NodeState, record: &AuditRecord) -> Option<i6
     }
 }
 
-/// A change or a restore.
+/// A change, or a restore of a release up to 0.2.1, which has no audit record.
 pub struct Transition {
     /// The time of its request.
     pub time_ms: i64,
@@ -151,7 +151,8 @@ fn collect_channel_origins(state: &NodeState, after: Revision) -> BTreeMap<Chann
     // A later restore returns to the ids of its backup.
     let restores = state.iter_restores().filter(|(revision, _)| *revision > after);
     let backups = restores.filter_map(|(revision, _)| state.find_backup_revision(revision));
-    let after = backups.fold(after, Revision::min);
+    let later = state.audit.iter_from(after).filter_map(|record| record.restored_backup);
+    let after = backups.chain(later.map(Revision::from)).fold(after, Revision::min);
     for undo in state.audit.iter_from(after) {
         let Some(version) = undo.undone_version else { continue };
         let operations = undo.delta.decode_change().unwrap_or_default().operations;

@@ -257,9 +257,10 @@ fn a_channel_is_followed_through_an_undo_that_has_no_mark() {
 fn create_trimmed_state(directory: &std::path::Path) -> std::sync::Arc<NodeState> {
     const MAX_SIZE: usize = 512 << 10;
     let mut state = NodeState::default();
-    // A restore gives the log its first base.
+    // A released restore gives the log its first base.
     let restore = Restore { backup: state.replicated.encode().into(), ..Restore::default() };
-    state.replicated.apply_request(&Request::new("restore", Command::Restore(restore))).unwrap();
+    let request = Request::new("restore", Command::Restore(restore));
+    state.replicated.apply_request(&Request { rules_version: 3, ..request }).unwrap();
     let additions = ["Crane", "Gate"].map(|name| json!({"op": "add_channel", "name": name}));
     apply_operations(&mut state, 1000, json!(additions));
     let renames = [("Crane", "Old"), ("Gate", "Crane")]

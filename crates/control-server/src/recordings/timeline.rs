@@ -490,7 +490,8 @@ impl Incident {
                     named.iter().any(|name| name.0 == has_channel && names.contains(name))
                 });
                 let summary = described.or_else(|| describe_record(record, 0, |_| true))?.summary;
-                let text = format!("Version {}: {summary}", record.get_revision().version);
+                let cause = if record.restored_backup.is_some() { ", a restore" } else { "" };
+                let text = format!("Version {}{cause}: {summary}", record.get_revision().version);
                 Some(create_event(
                     Kind::RouteChange,
                     time_ms..time_ms,

@@ -24,6 +24,7 @@ mod rack_tokens;
 mod recordings;
 mod recovery;
 mod renewal;
+mod restore;
 mod rosters;
 mod rotation;
 mod route_archive;
@@ -100,6 +101,7 @@ pub(crate) fn build_router(server: Arc<crate::Server>) -> Router {
         .merge(places::build_router())
         .merge(recordings::build_router())
         .merge(recovery::build_router())
+        .merge(restore::build_router())
         .merge(renewal::build_router())
         .merge(rosters::build_router())
         .merge(rotation::build_router())

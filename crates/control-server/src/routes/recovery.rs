@@ -1,4 +1,4 @@
-//! Backup, restore and forced recovery.
+//! Backup and forced recovery.
 
 use std::sync::Arc;
 
@@ -7,28 +7,22 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use quayvox_api::generate_key;
 use quayvox_api::types::*;
-use quayvox_control::{self as control, Command, Restore};
+use quayvox_control::{self as control, Command};
 use quayvox_protocol::transport::Identity;
-use quayvox_routing::Revision;
 use tokio::task::block_in_place;
 
 use super::access::API_TOKEN_PREFIX;
-use super::changes::require_no_risk;
 use super::compute_expiry;
 use super::prelude::*;
 use crate::Server;
-use crate::analysis::safety::SafetyRisks;
-use crate::audit_archive::archive_omitted_records;
 use crate::handle::Input;
-use crate::http::{Body, Peer, authenticate_token, get_bearer_token};
+use crate::http::{Peer, authenticate_token, get_bearer_token};
 
-const MAX_BACKUP_SIZE: usize = 512 * 1024 * 1024;
 const RECOVERY_TOKEN_LIFETIME_S: u64 = 3600;
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(get_backup))
-        .routes(routes!(restore_backup))
         .routes(routes!(get_recovery, force_recovery))
         .routes(routes!(issue_recovery_token))
 }
@@ -41,45 +35,6 @@ async fn get_backup(caller: Admin) -> HttpResult<Vec<u8>> {
     let ca_certificate =
         caller.server.authorities.get_policy(&state.snapshot.topology).trusted.to_pem();
     Ok(block_in_place(|| state.encode_backup(ca_certificate)))
-}
-
-/// Replace users and channels with a backup's, in a new lineage
-#[utoipa::path(post, path = "/v1/restore", params(RestoreQuery),
-    request_body(content_type = "application/octet-stream"),
-    responses((status = OK, body = Acknowledgement)))]
-async fn restore_backup(
-    caller: Admin,
-    Query(RestoreQuery { key, revive_removed_users, confirmed }): Query<RestoreQuery>,
-    request: axum::extract::Request,
-) -> JsonResult<Acknowledgement> {
-    let Body(full_backup) = Body::read_with_limit(request, MAX_BACKUP_SIZE).await?;
-    let backup = block_in_place(|| crate::backup::fit_into_request(full_backup.clone()))
-        .map_err(|error| HttpError::invalid(format!("{error:#}")))?;
-    let state = caller.read_state().await?;
-    if !confirmed && !state.has_key(&caller.actor, &key) {
-        require_no_risk(&block_in_place(|| {
-            let routes = control::State::decode(&backup).map_err(HttpError::invalid)?.snapshot;
-            HttpResult::Ok(SafetyRisks::from_snapshot(&state, &routes))
-        })?)?;
-    }
-    // Before the request, which can commit after its timeout.
-    let archive_records = || {
-        let [full, kept] = [&full_backup, &backup].map(|bytes| control::State::decode(bytes));
-        archive_omitted_records(&caller.server.data_directory, &full?.audit, &kept?.audit)
-    };
-    if backup != full_backup
-        && let Err(error) = block_in_place(archive_records)
-    {
-        tracing::error!("cannot archive the audit records that the restore omits: {error:#}");
-    }
-    let min_lineage = caller.server.control.get_time().as_second().try_into().unwrap_or_default();
-    let command = Command::Restore(Restore {
-        backup,
-        min_lineage,
-        restores_removed_users: revive_removed_users,
-    });
-    let Revision { lineage, version } = caller.submit_command(&key, command).await?;
-    Ok(Json(Acknowledgement { version, lineage, key }))
 }
 
 /// The holder of the credentials of a control node that was not removed.

@@ -1,4 +1,4 @@
-use quayvox_control::{Rejection, Restore, UNDO_INTENT_PREFIX};
+use quayvox_control::{Rejection, UNDO_INTENT_PREFIX};
 use quayvox_roster::{PlanOptions, Roster};
 use quayvox_routing::operation::*;
 use quayvox_routing::{Lineage, Revision, Snapshot};
@@ -75,12 +75,17 @@ impl NodeState {
         self.apply_command(ChangeCommand { intent, ..command }).unwrap();
     }
 
+    fn restore_backup(&mut self, backup: &quayvox_control::State) {
+        let plan = self.plan_restore(backup, Default::default()).unwrap();
+        self.apply_command(plan.command).unwrap();
+    }
+
     /// Applies `operation`, and reverts it with a restore or an undo.
     fn apply_and_revert(&mut self, operation: &Operation, uses_restore: bool) {
-        let restore = Restore { backup: self.replicated.encode().into(), ..Default::default() };
+        let backup = self.replicated.clone();
         self.apply_operations(std::slice::from_ref(operation));
         if uses_restore {
-            self.apply_command(Command::Restore(restore)).unwrap();
+            self.restore_backup(&backup);
         } else {
             self.undo_last_change();
         }
@@ -226,11 +231,10 @@ fn batch_follows_an_undone_removal_through_an_older_and_a_newer_restore() {
     state.apply_and_revert(&Operation::mute_user("Cy"), true);
     state.apply_operations(&[RevokeHeadset { user: "Cy".into(), headset: 1 }.into()]);
     state.schedule_batch("night", &[join_channel("Cy", "Gate")]);
-    let older_backup = state.replicated.encode();
+    let older_backup = state.replicated.clone();
     state.apply_and_revert(&remove_user("Cy"), false);
-    for backup in [older_backup, state.replicated.encode()] {
-        let restore = Restore { backup: backup.into(), ..Default::default() };
-        state.apply_command(Command::Restore(restore)).unwrap();
+    for backup in [older_backup, state.replicated.clone()] {
+        state.restore_backup(&backup);
         state.apply_operations(&[Operation::add_user("Di")]);
     }
     assert_eq!(state.complete_run("night"), 0);

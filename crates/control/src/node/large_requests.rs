@@ -67,11 +67,11 @@ pub(super) struct LargeRequests {
     forwarded: BTreeMap<RequestId, (RequestId, Option<PayloadId>)>,
 }
 
-/// One slow site must not delay a mute at the others.
+/// One slow site must not delay a mute at the others. Those that a restore repeats can wait.
 fn is_urgent(request: &Request) -> bool {
-    request
-        .get_change_command()
-        .is_some_and(|command| Change::has_urgent_operation(&command.change))
+    request.get_change_command().is_some_and(|command| {
+        command.restore.is_none() && Change::has_urgent_operation(&command.change)
+    })
 }
 
 impl LargeRequests {

@@ -10,7 +10,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Change, Operation, Role};
 
 use super::Control;
-use crate::{ChangeCommand, Command, RULES_VERSION, Request, State};
+use crate::{ChangeCommand, Command, RULES_VERSION, Request};
 
 pub(super) const PREVIOUS_RULES_VERSION: u32 = RULES_VERSION - 1;
 
@@ -61,9 +61,6 @@ pub(super) fn needs_newest_rules(request: &Request) -> bool {
         Some(Command::AddEnrolmentToken(token)) => token.rack.is_some() || token.is_for_page,
         Some(Command::AddGuest(_)) => true,
         Some(Command::Headset(command)) => command.is_dispatch_call(),
-        Some(Command::Restore(restore)) => {
-            State::decode(&restore.backup).is_ok_and(|state| state.rules_version >= RULES_VERSION)
-        }
         Some(Command::PutProviderSession(_) | Command::ImportPlaces(_)) => true,
         Some(Command::AddWebhook(_) | Command::RemoveWebhook(_)) => true,
         _ => false,
@@ -71,8 +68,9 @@ pub(super) fn needs_newest_rules(request: &Request) -> bool {
 }
 
 fn is_new_change(command: &ChangeCommand) -> bool {
-    Change::decode(&command.change)
-        .is_ok_and(|change| change.operations.iter().any(is_new_operation))
+    command.restore.is_some()
+        || Change::decode(&command.change)
+            .is_ok_and(|change| change.operations.iter().any(is_new_operation))
 }
 
 fn is_new_operation(operation: &Operation) -> bool {

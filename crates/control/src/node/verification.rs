@@ -221,6 +221,13 @@ impl Verification {
                 (has_all_rejections && (has_all_relays || is_overdue)) || (is_forced && is_overdue);
             if is_complete && !awaits_answer {
                 let new_lineage = match get_open_fence(store).map(|fence| fence.min_lineage) {
+                    None if keeps_lineage
+                        && Self::may_lack_applied_versions(now, store, relays) =>
+                    {
+                        Some(LogCommand::StartLineageWithNewCallIds(estimate_unix_time_s(
+                            now, relays,
+                        )))
+                    }
                     None if keeps_lineage => None,
                     None if !is_forced => {
                         let names = Vec::from_iter(unconfirmed.iter().map(|relay| &relay.name));
@@ -242,6 +249,14 @@ impl Verification {
         if self.outranked_since.is_some_and(|since| now - since >= REPORT_GRACE_PERIOD) {
             consensus.transfer_leadership(Vec::from_iter(successor));
         }
+    }
+
+    /// Returns whether the state is a backup's, and a relay has lost its disk too. Headsets may then
+    /// hold versions that no node has, and replace them only in a new lineage.
+    fn may_lack_applied_versions(now: LocalTime, store: &Store, relays: &Relays) -> bool {
+        let is_from_backup = store.verified_epoch == 0 && !store.is_first_start();
+        let mut reports = relays.iter_reports(now);
+        is_from_backup && reports.any(|(_, report)| report.administration_time_ms.is_none())
     }
 
     /// Returns whether the relays that kept their disks know nothing that the log lacks. Only an

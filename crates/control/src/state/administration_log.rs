@@ -6,11 +6,8 @@ use std::sync::Arc;
 
 use imbl::Vector;
 use prost::Message;
-use quayvox_routing::Revision;
 
-use crate::{AdministrationRecord, RECOVERY_ACTOR, Request, State};
-
-const RESTORE_PREFIX: &str = "restore ";
+use crate::{AdministrationRecord, RECOVERY_ACTOR, Request};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct AdministrationLog {
@@ -24,9 +21,9 @@ pub struct AdministrationLog {
 pub(super) struct DroppedRecords {
     #[prost(uint64, tag = 1)]
     count: u64,
-    /// Recordings are found by their times.
+    /// Only from releases up to 0.2.1; see `State::load_lineage_restores`.
     #[prost(message, repeated, tag = 2)]
-    restores: Vec<AdministrationRecord>,
+    pub restores: Vec<AdministrationRecord>,
     #[prost(int64, tag = 3)]
     max_time_ms: i64,
 }
@@ -87,31 +84,6 @@ impl AdministrationLog {
         {
             self.dropped.count += 1;
             self.dropped.max_time_ms = self.dropped.max_time_ms.max(oldest.time_ms);
-            if oldest.summary.starts_with(RESTORE_PREFIX) {
-                self.dropped.restores.push(Arc::unwrap_or_clone(oldest));
-            }
         }
-    }
-}
-
-impl State {
-    /// Precedes the revision in the summary of a restore whose ids are not this cluster's.
-    pub const FOREIGN_BACKUP_MARK: &str = "another cluster's ";
-
-    /// Yields the revision and time of each restore that the audit log continues from, oldest first.
-    pub fn iter_restores(&self) -> impl Iterator<Item = (Revision, i64)> {
-        let replaced = &self.snapshot.recovery.replaced_revisions;
-        let revisions = self.audit.bases.keys().filter(|revision| replaced.contains_key(*revision));
-        revisions
-            .filter_map(|revision| Some((*revision, self.find_restore_record(*revision)?.time_ms)))
-    }
-
-    /// Returns the record of the restore that started the lineage of `revision`.
-    pub fn find_restore_record(&self, revision: Revision) -> Option<&AdministrationRecord> {
-        let (log, suffix) = (&self.administration_log, format!(" as lineage {}", revision.lineage));
-        let mut records = log.dropped.restores.iter().chain(log.iter().map(Arc::as_ref));
-        records.rfind(|record| {
-            record.summary.starts_with(RESTORE_PREFIX) && record.summary.ends_with(&suffix)
-        })
     }
 }

@@ -59,24 +59,6 @@ impl State {
         self.administration_log.append_record(&self.build_recovery_request(), summary);
     }
 
-    /// Records that this backup's audit log was trimmed to fit into one log entry.
-    pub fn record_audit_omission(&mut self) {
-        let first = self.audit.iter().next();
-        let last = first.map_or(self.snapshot.revision, |record| record.delta.get_base_revision());
-        let summary = format!(
-            "omit the backup's audit records up to {last}, which exceed the size of a restore; keep that backup"
-        );
-        self.administration_log.append_record(&self.build_recovery_request(), summary);
-    }
-
-    /// Drops this backup's evacuations, so that it fits into one log entry. A restore keeps the running ones.
-    pub fn omit_evacuations(&mut self) {
-        self.evacuations = EvacuationLog::default();
-        let summary =
-            "omit the backup's roll calls, which exceed the size of a restore; keep that backup";
-        self.administration_log.append_record(&self.build_recovery_request(), summary.into());
-    }
-
     /// Applies the part of a relay's `update` that is newer. Its actors and times are lost.
     pub(crate) fn adopt_update(&mut self, update: &Update) {
         let request = self.build_recovery_request();

@@ -14,9 +14,9 @@ use super::digests::{compute_fingerprint, digest_key};
 use super::enrolments::build_revocations;
 use super::inverse::InverseParts;
 use super::keys::KeyResult;
+use super::replay;
 use super::revocations::build_recovery_update;
 use super::validation::{reject_as_invalid, reject_as_missing};
-use super::{backup_merge, replay};
 use crate::*;
 
 pub(crate) type CommandResult = Result<Revision, Rejection>;
@@ -135,10 +135,7 @@ impl State {
             Command::Provision(provision) => return self.execute_provision(request, provision),
             Command::RunScheduled(run) => return self.run_schedule(request, run, prepared),
             Command::Restore(restore) => {
-                *self = match request.has_rule(Rule::CurrentCommands) {
-                    true => backup_merge::build_restored_state(self, request, restore)?,
-                    false => replay::restore::build_restored_state(self, request, restore)?,
-                };
+                *self = replay::restore::build_restored_state(self, request, restore)?;
                 return Ok(());
             }
             Command::RecordAlerts(AlertRecords { records }) => {
@@ -258,7 +255,9 @@ impl State {
         if is_revocation {
             self.publish_revocation(request);
         }
-        if let Some(schedule) = cancelled.filter(|_| request.has_rule(Rule::CancellationRecords)) {
+        if let Some(schedule) = cancelled.filter(|_| request.has_rule(Rule::CancellationRecords))
+            && !request.has_rule(Rule::OrdinaryRestores)
+        {
             self.record_cancellation(&schedule, request.time_ms);
         }
         Ok(())
@@ -344,6 +343,9 @@ impl State {
         }
         if let Some(id) = &command.confirmed_schedule {
             self.schedules.clear_held_back(id);
+        }
+        if let Some(records) = &command.restore {
+            is_revocation |= self.apply_restored_records(request, records);
         }
         Ok(is_revocation)
     }
@@ -494,6 +496,7 @@ impl State {
             ) if request.has_rule(Rule::AuditMarks) => command.roster_scope,
             _ => None,
         };
+        let restore = request.get_change_command().and_then(|command| command.restore.as_ref());
         self.snapshot = applied.snapshot;
         self.audit.push_record(AuditRecord {
             delta: applied.delta,
@@ -504,6 +507,7 @@ impl State {
             inverse,
             undone_version,
             roster_scope,
+            restored_backup: restore.map(|records| records.backup_revision),
             ..AuditRecord::default()
         });
     }

@@ -34,7 +34,7 @@ impl State {
         match self.snapshot.recovery.replaced_revisions.get_max() {
             Some((first, _)) if version < first.version => {
                 Err(RejectionKind::Conflict.with_message(format!(
-                    "version {version} is from before a restore or a forced recovery; review the current routes first"
+                    "version {version} is from before a recovery of the cluster; review the current routes first"
                 )))
             }
             _ => Ok(()),
@@ -57,7 +57,8 @@ pub(super) fn prepare_change(
     if let Some(base) = command.base_version.filter(|base| *base < before.revision.version.0) {
         change = rebase_change(state, request, change, base, command.conflict_rule())?;
     }
-    if change.operations.is_empty() && command.revoked_user.is_some() {
+    if change.operations.is_empty() && (command.revoked_user.is_some() || command.restore.is_some())
+    {
         return Ok(before.apply_empty_change(recovery));
     }
     let applied = before

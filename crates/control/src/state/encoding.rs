@@ -15,6 +15,7 @@ use super::badges::StoredBadges;
 use super::cancellations::CancellationsRecord;
 use super::displaced_headsets::DisplacedHeadsets;
 use super::keys::{KeyColumns, KeyResult};
+use super::lineage_restores::LineageRestore;
 use crate::*;
 
 const MAGIC: &[u8] = b"QUAYVOX-STATE";
@@ -104,6 +105,8 @@ struct StateRecord {
     /// In the same order.
     #[prost(bool, repeated, tag = 122)]
     repair_flags: Vec<bool>,
+    #[prost(message, repeated, tag = 400)]
+    lineage_restores: Vec<LineageRestore>,
     #[prost(message, repeated, tag = 170)]
     provisioned_users: Vec<ProvisionedUser>,
     #[prost(message, repeated, tag = 130)]
@@ -191,15 +194,20 @@ impl State {
             displaced_headsets: self
                 .displaced_headsets
                 .iter()
-                .map(|displaced| displaced.0.encode().into())
+                .map(|displaced| displaced.routes.encode().into())
                 .collect(),
             displaced_badges: (self.displaced_headsets.iter())
-                .map(|displaced| displaced.1.to_stored().unwrap_or_default())
+                .map(|displaced| displaced.badges.to_stored().unwrap_or_default())
                 .collect(),
-            repair_flags: self.displaced_headsets.iter().map(|displaced| displaced.2).collect(),
+            repair_flags: self
+                .displaced_headsets
+                .iter()
+                .map(|displaced| displaced.has_later_restore)
+                .collect(),
             displaced_logs: self.displaced_logs.clone().into_iter().collect(),
             cancellations: Some(CancellationsRecord::from(&self.cancellations))
                 .filter(|cancellations| *cancellations != CancellationsRecord::default()),
+            lineage_restores: self.lineage_restores.values().cloned().collect(),
             rules_version: self.rules_version,
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
@@ -238,9 +246,9 @@ impl State {
         let mut repair_flags = record.repair_flags.into_iter();
         let displaced = record.displaced_headsets.iter().map(|bytes| {
             let badges = displaced_badges.next().unwrap_or_default().into();
-            let is_repaired = repair_flags.next().unwrap_or(true);
+            let has_later_restore = repair_flags.next().unwrap_or(true);
             Snapshot::decode(bytes)
-                .map(|routes| Arc::new(DisplacedHeadsets(routes, badges, is_repaired)))
+                .map(|routes| Arc::new(DisplacedHeadsets { routes, badges, has_later_restore }))
         });
         let mut state = Self {
             snapshot: Snapshot::decode(&record.snapshot)?,
@@ -276,6 +284,7 @@ impl State {
             displaced_headsets: displaced.collect::<Result<_, _>>()?,
             displaced_logs: record.displaced_logs.into_iter().collect(),
             cancellations: record.cancellations.unwrap_or_default().into(),
+            lineage_restores: OrdMap::new(),
             rules_version: record.rules_version,
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),
@@ -289,6 +298,7 @@ impl State {
             upgraded_nodes: record.upgraded_nodes.into_iter().map(NodeId).collect(),
             removed_nodes: record.removed_nodes.into_iter().map(NodeId).collect(),
         };
+        state.load_lineage_restores(record.lineage_restores);
         for base in record.audit_bases {
             let base = Snapshot::decode(&base)?;
             state.audit.bases.insert(base.revision, base.into());

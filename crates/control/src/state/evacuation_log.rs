@@ -278,17 +278,6 @@ impl EvacuationLog {
         })
     }
 
-    /// Adds the ended evacuations of `backup` whose site has the same id in `topology`. An active one
-    /// may have ended since; if it has not, the relays offer it again.
-    pub(super) fn merge_backup(&mut self, backup: &Self, topology: &Topology) {
-        for update in backup.iter_updates().filter(|update| !update.evacuation.is_active()) {
-            let site = topology.find_site(&update.site_name).map(|site| site.id);
-            if site == Some(update.evacuation.get_site()) {
-                self.merge_update(&update, true);
-            }
-        }
-    }
-
     /// Returns whether `record` precedes each retained one, and so may have been deleted.
     fn is_obsolete(&self, record: &EvacuationRecord) -> bool {
         let ended = self.collect_ended(record.evacuation.get_site());

@@ -1,11 +1,9 @@
 //! Guests, and the end of expired users. See `journal/capabilities-and-guests.md`.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use prost::Message;
 use quayvox_routing::operation::{AddExternalUser, RemoveUser};
-use quayvox_routing::{Change, Operation, Profile, Snapshot, UserId, fold_name};
+use quayvox_routing::{Change, Operation, Profile, UserId, fold_name};
 
 use crate::{ChangeCommand, EnrolmentToken, Rejection, Request, State};
 
@@ -79,18 +77,5 @@ impl State {
         let base_version = Some(self.snapshot.revision.version.0);
         (!change.operations.is_empty())
             .then(|| ChangeCommand { base_version, ..ChangeCommand::new(&change) })
-    }
-
-    /// Makes each temporary user of `restored` expire at once, unless this state still has it. An
-    /// access that was ended thus stays so.
-    pub(super) fn expire_ended_users(&self, restored: &mut Snapshot) {
-        let users = restored.iter_external_users().filter(|user| {
-            let running = self.snapshot.find_same_user(user);
-            user.expires_at_ms.is_some()
-                && running.is_none_or(|running| running.expires_at_ms != user.expires_at_ms)
-        });
-        for id in Vec::from_iter(users.map(|user| user.id)) {
-            Arc::make_mut(&mut restored.users[&id]).expires_at_ms = Some(0);
-        }
     }
 }

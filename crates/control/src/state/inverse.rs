@@ -1,4 +1,6 @@
-//! Derives the change that undoes another.
+//! Derives the change that undoes another, or that restores a backup's routes.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use quayvox_routing::operation::*;
@@ -8,7 +10,7 @@ use quayvox_routing::{
 };
 
 use super::changes::has_topology_edit;
-use crate::{Request, Rule};
+use crate::{RULES_VERSION, Request, Rule};
 
 const MIN_USERS_PER_THREAD: usize = 4000;
 
@@ -43,8 +45,7 @@ impl InverseParts {
             return None;
         }
         let after = &applied.snapshot;
-        let create_builder =
-            || InverseBuilder { before, after, user: None, phases: Default::default() };
+        let create_builder = || InverseBuilder::new(before, after, false);
         let mut builder = create_builder();
         for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
             builder.revert_channel(*id);
@@ -94,6 +95,28 @@ impl InverseParts {
     }
 }
 
+/// Returns the operations that give `running` the channels of `target`, and its users that pass
+/// `is_included`. An id denotes the same entity in both. Headsets and badges are not compared.
+pub(super) fn derive_restore(
+    running: &Snapshot,
+    target: &Snapshot,
+    is_included: impl Fn(&User) -> bool,
+) -> Vec<Operation> {
+    let (mut builder, sides) = (InverseBuilder::new(target, running, true), [target, running]);
+    let request = Request { rules_version: RULES_VERSION, ..Request::default() };
+    let channels = sides.into_iter().flat_map(Snapshot::iter_channels);
+    for id in BTreeSet::from_iter(channels.map(|channel| channel.id)) {
+        builder.revert_channel(id);
+        builder.revert_patch(id, &request);
+    }
+    let users = sides.into_iter().flat_map(|side| side.users.values());
+    for id in BTreeSet::from_iter(users.filter(|user| is_included(user)).map(|user| user.id)) {
+        builder.revert_user(id).expect("only a credential makes a user's change permanent");
+    }
+    let encoded = builder.phases.map(|phase| phase.bytes).concat();
+    Change::decode(&encoded).expect("the builder has encoded it").operations
+}
+
 fn wrap_change(encoded: Vec<u8>) -> Option<Bytes> {
     (!encoded.is_empty()).then(|| encoded.into())
 }
@@ -113,9 +136,15 @@ struct InverseBuilder<'a> {
     /// The user who is being reverted.
     user: Option<UserId>,
     phases: [EncodedPhase; 5],
+    /// Additions state their ids, and credentials are left out of the comparison.
+    is_restore: bool,
 }
 
-impl InverseBuilder<'_> {
+impl<'a> InverseBuilder<'a> {
+    fn new(before: &'a Snapshot, after: &'a Snapshot, is_restore: bool) -> Self {
+        Self { before, after, user: None, phases: Default::default(), is_restore }
+    }
+
     fn push(&mut self, phase: Phase, operation: impl Into<Operation>) {
         let EncodedPhase { bytes, ends } = &mut self.phases[phase as usize];
         operation.into().append_to(bytes);
@@ -141,7 +170,7 @@ impl InverseBuilder<'_> {
                 safety_critical: channel.safety_critical,
                 evacuation: channel.evacuation,
                 recorded: channel.recorded,
-                id: None,
+                id: self.is_restore.then_some(id.0),
             })
         });
         match (old, new) {
@@ -228,8 +257,10 @@ impl InverseBuilder<'_> {
         let absent = User::default();
         let [old, new] =
             [self.before, self.after].map(|side| side.users.get(&id).map(|user| &**user));
-        if old.unwrap_or(&absent).headsets != new.unwrap_or(&absent).headsets
-            || old.unwrap_or(&absent).line != new.unwrap_or(&absent).line
+        let (is_undo, requested_id) = (!self.is_restore, self.is_restore.then_some(id.0));
+        if is_undo
+            && (old.unwrap_or(&absent).headsets != new.unwrap_or(&absent).headsets
+                || old.unwrap_or(&absent).line != new.unwrap_or(&absent).line)
         {
             return None;
         }
@@ -245,14 +276,23 @@ impl InverseBuilder<'_> {
         let number = old.number.as_deref().map(String::from);
         match new {
             None if old.kind == UserKind::Device => {
-                self.push(Phase::Add, AddDevice { label: name, site, id: None })
+                self.push(Phase::Add, AddDevice { label: name, site, id: requested_id })
             }
-            None if !old.is_employee() || old.badge_serial > 0 => return None,
+            None if !old.is_employee() || (is_undo && old.badge_serial > 0) => return None,
             None => self.push(
                 Phase::Add,
-                AddUser { name, site, dispatcher: old.dispatcher, number, ..Default::default() },
+                AddUser {
+                    name,
+                    site,
+                    dispatcher: old.dispatcher,
+                    number,
+                    id: requested_id,
+                    badge_serial: 0,
+                },
             ),
-            Some(new) if (&old.sites, old.badge_serial) != (&new.sites, new.badge_serial) => {
+            Some(new)
+                if is_undo && (&old.sites, old.badge_serial) != (&new.sites, new.badge_serial) =>
+            {
                 return None;
             }
             Some(new) => {

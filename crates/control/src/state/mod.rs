@@ -9,14 +9,12 @@ mod audit_base;
 mod audit_gaps;
 mod audit_log;
 mod audit_segment;
-mod backup_merge;
 mod badges;
-mod cancellations;
 mod certificates;
 mod changes;
+#[cfg(test)]
+mod credential_tests;
 mod digests;
-mod displaced_headsets;
-mod displaced_logs;
 mod encoding;
 mod enrolments;
 mod evacuation_log;
@@ -39,8 +37,7 @@ mod rack_tokens;
 mod recording_right;
 mod records;
 mod replay;
-#[cfg(test)]
-mod restore_tests;
+mod restore;
 mod revocations;
 #[cfg(test)]
 mod rights_tests;
@@ -63,6 +60,7 @@ use imbl::{OrdMap, OrdSet};
 use quayvox_routing::{Node, NodeId, Operation, Revision, Snapshot, Version};
 
 use crate::{Rejection, Request};
+use replay::restore::{cancellations, displaced_headsets, lineage_restores};
 
 pub use administration_log::AdministrationLog;
 pub use alert_log::{AlertLog, AlertRecord, AlertRecords};
@@ -88,6 +86,7 @@ pub use rack_tokens::Rack;
 pub use recording_right::RecordingRight;
 pub use records::*;
 pub(crate) use replay::{RULES_VERSION, Rule};
+pub use restore::{RestoreOptions, RestorePlan, RestoredRecords};
 pub use schedules::Schedules;
 pub use sessions::SignInSessions;
 pub use site_assets::*;
@@ -110,6 +109,8 @@ pub struct State {
     pub evacuations: EvacuationLog,
     voices: voices::Voices,
     pub schedules: Schedules,
+    /// By first revision. This and the next four fields serve only `replay::restore`.
+    lineage_restores: OrdMap<Revision, lineage_restores::LineageRestore>,
     /// The due time, by id, of each pending schedule that a restore removed and nobody cancelled.
     displaced_schedules: OrdMap<String, i64>,
     cancellations: cancellations::Cancellations,

@@ -126,6 +126,18 @@ impl ProvisionedUsers {
         Ok(format!("store SCIM user {:?}", record.user_name))
     }
 
+    /// Also removes a record that has the `user_name` or the person of one of `added`.
+    pub(super) fn replace_records(&mut self, removed_ids: &[String], added: &[ProvisionedUser]) {
+        removed_ids.iter().for_each(|id| drop(self.remove_record(id)));
+        for record in added {
+            let owner = record.user.and_then(|user| self.find_by_user(UserId(user)));
+            let others = [self.find_by_user_name(&record.user_name), owner];
+            let ids = others.map(|other| Some(other?.id.clone()));
+            ids.iter().flatten().chain([&record.id]).for_each(|id| drop(self.remove_record(id)));
+            self.insert_record(record.clone());
+        }
+    }
+
     fn insert_record(&mut self, record: ProvisionedUser) {
         self.ids_by_name.insert(fold_name(&record.user_name), record.id.clone());
         self.ids_by_user.extend(record.user.map(|user| (UserId(user), record.id.clone())));

@@ -218,6 +218,9 @@ pub struct AuditRecord {
     /// Set if the commit is known to be long after `time_ms`, which is the time of the request.
     #[prost(int64, optional, tag = 13)]
     pub commit_time_ms: Option<i64>,
+    /// The revision of the backup, if the change is a restore.
+    #[prost(message, optional, tag = 400)]
+    pub restored_backup: Option<quayvox_protocol::access::WireRevision>,
 }
 
 /// The memberships that a roster states in full for each of its users, also where they stay as they are.

@@ -4,6 +4,7 @@ use quayvox_protocol::distribution::Update;
 use quayvox_routing::operation::*;
 use quayvox_routing::{HeadsetId, Snapshot};
 
+use super::restore::tests::restore_state;
 use super::revocations::DISABLED_PASSWORD_HASH;
 use super::tests::{apply_command, build_command, create_state};
 use crate::*;
@@ -22,21 +23,6 @@ pub(super) fn adopt_state(old: &State, new: &State) -> [State; 2] {
             State::decode(&state.encode()).unwrap()
         },
     )
-}
-
-#[test]
-fn rollback_to_before_the_upgrade_lets_no_restore_revive_a_cancelled_schedule() {
-    let mut new = create_state();
-    let old = State { rules_version: 0, ..new.clone() };
-    let schedule =
-        ScheduledChange { id: "night".into(), due_at_ms: i64::MAX, ..Default::default() };
-    apply_command(&mut new, Command::Schedule(schedule)).unwrap();
-    let restore = Restore { backup: new.encode().into(), ..Default::default() };
-    apply_command(&mut new, Command::CancelScheduled("night".into())).unwrap();
-    for mut state in adopt_state(&old, &new) {
-        state.apply_request(&Request::new("restore", Command::Restore(restore.clone()))).unwrap();
-        assert!(state.schedules.records.is_empty());
-    }
 }
 
 #[test]
@@ -129,14 +115,14 @@ fn restore_keeps_revocations_and_newer_enrolments() {
     let enrol = |user: &str, headset| Operation::from(AddHeadset { user: user.into(), headset });
     let change = Change::from_iter([enrol("anna", 1), enrol("anna", 2), enrol("bo", 3)]);
     apply_command(&mut state, &change).unwrap();
-    let backup = bytes::Bytes::from(state.encode());
+    let backup = state.clone();
     let revocation = RevokeHeadset { user: "anna".into(), headset: 1 }.into();
     let removal = RemoveUser { user: "bo".into() }.into();
     apply_command(&mut state, &Change::from_iter([revocation, enrol("anna", 4), removal])).unwrap();
-    for (restores_removed_users, expected) in [(false, vec![]), (true, vec![HeadsetId(3)])] {
-        let (mut state, backup) = (state.clone(), backup.clone());
-        let restore = Restore { backup, min_lineage: 0, restores_removed_users };
-        apply_command(&mut state, Command::Restore(restore)).unwrap();
+    for (revives_removed_users, expected) in [(false, vec![]), (true, vec![HeadsetId(3)])] {
+        let mut state = state.clone();
+        let options = RestoreOptions { revives_removed_users, is_foreign: false };
+        restore_state(&mut state, &backup, options);
         let get_headsets = |name| state.snapshot.find_user(name).unwrap().headsets.clone();
         assert_eq!(["anna", "bo"].map(get_headsets), [vec![HeadsetId(2), HeadsetId(4)], expected]);
     }
@@ -152,18 +138,18 @@ fn restore_keeps_cancellations_and_the_keys_that_relays_hold() {
     let mute = Request::new("mute", build_command(Operation::mute_user("anna")));
     let first_result = new.apply_request(&mute);
     apply_command(&mut new, Command::CancelScheduled("night".into())).unwrap();
-    let restore = Restore { backup: old.encode().into(), ..Default::default() };
-    apply_command(&mut new, Command::Restore(restore)).unwrap();
+    restore_state(&mut new, &old, RestoreOptions::default());
     assert!(new.schedules.records.is_empty());
     old.adopt_update(&Update { snapshot: Some(new.snapshot.encode().into()), ..Update::default() });
     assert_eq!((old.apply_request(&mute), old.snapshot), (first_result, new.snapshot));
 }
 
 #[test]
-fn time_of_a_restore_outlasts_its_administration_record() {
+fn time_of_a_released_restore_outlasts_its_administration_record() {
     let mut state = create_state();
     let restore = Restore { backup: state.encode().into(), ..Default::default() };
-    apply_command(&mut state, Command::Restore(restore)).unwrap();
+    let request = Request::new("restore", Command::Restore(restore));
+    state.apply_request(&Request { rules_version: 3, time_ms: 1000, ..request }).unwrap();
     for _ in 0..AdministrationLog::MAX_RECORD_COUNT {
         state.administration_log.append_record(&Request::default(), "note".into());
     }
@@ -196,9 +182,9 @@ fn restore_keeps_the_corrected_time_of_an_emergency() {
     };
     let mut state = create_state();
     record_alert(&mut state, 9000, false);
-    let restore = Restore { backup: state.encode().into(), ..Default::default() };
+    let backup = state.clone();
     record_alert(&mut state, 5000, true);
-    apply_command(&mut state, Command::Restore(restore)).unwrap();
+    restore_state(&mut state, &backup, RestoreOptions::default());
     assert_eq!(
         Vec::from_iter(state.alerts.iter_records().map(|record| record.raised_at_ms)),
         [5000]
@@ -218,10 +204,9 @@ fn own_backup_revives_exactly_the_headsets_that_a_foreign_restore_removed() {
     apply_command(&mut state, &Change::from_iter([rename])).unwrap();
     let mut foreign = State::new(&crate::tests::cluster::build_snapshot(1), "other");
     apply_command(&mut foreign, build_command(Operation::add_user("carl"))).unwrap();
-    for (backup, restores_removed_users) in [(foreign, false), (own, true)] {
-        let restore =
-            Restore { backup: backup.encode().into(), min_lineage: 0, restores_removed_users };
-        apply_command(&mut state, Command::Restore(restore)).unwrap();
+    for (backup, is_foreign) in [(foreign, true), (own, false)] {
+        let options = RestoreOptions { is_foreign, revives_removed_users: !is_foreign };
+        restore_state(&mut state, &backup, options);
         state = State::decode(&state.encode()).unwrap();
     }
     let get_headsets = |name| state.snapshot.find_user(name).unwrap().headsets.clone();

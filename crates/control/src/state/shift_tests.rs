@@ -7,6 +7,7 @@ use crate::*;
 
 pub(super) struct Port {
     pub state: State,
+    pub max_rules_version: u32,
     time_ms: i64,
 }
 
@@ -27,7 +28,11 @@ impl Port {
             ]);
         }
         let applied = Snapshot::new(Lineage(1)).apply_change(&Change { operations }).unwrap();
-        let mut port = Self { state: State::new(&applied.snapshot, "token"), time_ms: 0 };
+        let mut port = Self {
+            state: State::new(&applied.snapshot, "token"),
+            max_rules_version: RULES_VERSION,
+            time_ms: 0,
+        };
         port.set_badge("Anna", "badge-of-anna").unwrap();
         port.set_badge("Bo", "badge-of-bo").unwrap();
         port
@@ -35,7 +40,8 @@ impl Port {
 
     pub fn apply_request(&mut self, request: Request) -> Result<Revision, Rejection> {
         self.time_ms += 1000;
-        self.state.apply_request(&Request { time_ms: self.time_ms, ..request })
+        let rules_version = request.rules_version.min(self.max_rules_version);
+        self.state.apply_request(&Request { time_ms: self.time_ms, rules_version, ..request })
     }
 
     pub fn apply_command(&mut self, command: impl Into<Command>) -> Result<Revision, Rejection> {
@@ -167,8 +173,7 @@ fn a_replaced_badge_stays_invalid_after_a_restore_or_a_rollback() {
     let snapshot = Some(port.state.snapshot.encode().into());
     let update = quayvox_protocol::distribution::Update { snapshot, ..Default::default() };
     rolled_back.state.adopt_update(&update);
-    let restore = Restore { backup: backup.into(), ..Restore::default() };
-    port.apply_command(Command::Restore(restore)).unwrap();
+    port.restore_state(&State::decode(&backup).unwrap(), RestoreOptions::default());
     for port in [&mut rolled_back, &mut port] {
         assert_eq!(port.get_user("unit 1").holder, Some(port.get_user("Bo").id));
         assert_eq!((port.get_user("Anna").device, port.get_user("Anna").call), (None, None));

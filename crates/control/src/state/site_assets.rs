@@ -140,10 +140,22 @@ impl SiteAssets {
         self.0.values().map(Arc::as_ref)
     }
 
-    /// Like access points, the assets are the running installation's. It takes those that it lacks.
-    pub(super) fn merge_backup(&mut self, backup: &Self) {
-        for (key, stored) in &backup.0 {
-            let record = Arc::make_mut(self.0.entry(key.clone()).or_insert(stored.clone()));
+    /// Returns the records of `backup` that would change anything in [`Self::add_missing`].
+    pub(super) fn select_missing(&self, backup: &Self) -> Vec<SiteAssetRecord> {
+        let records = backup.iter_records().filter(|stored| {
+            self.find_record(&stored.site).is_none_or(|own| {
+                (own.message_version == 0 && stored.message_version > 0)
+                    || (own.image_version == 0 && stored.image_version > 0)
+            })
+        });
+        records.cloned().collect()
+    }
+
+    /// Takes each message and plan of `records` whose site has never had one.
+    pub(super) fn add_missing(&mut self, records: &[SiteAssetRecord]) {
+        for stored in records {
+            let entry = self.0.entry(fold_name(&stored.site));
+            let record = Arc::make_mut(entry.or_insert_with(|| stored.clone().into()));
             if record.message_version == 0 {
                 record.message = stored.message.clone();
                 record.message_version = stored.message_version;

@@ -221,17 +221,22 @@ fn a_change_that_resizes_a_site_needs_no_further_right_and_can_be_undone() {
     assert_eq!(apply_at_sites(&mut state, &[0], &addition), Err(Forbidden));
 }
 
+fn apply_released_restore(state: &mut State, restore: Restore) -> Result<Revision, RejectionKind> {
+    let request = Request::new(restore.backup.len().to_string(), Command::Restore(restore));
+    state.apply_request(&Request { rules_version: 3, ..request }).map_err(|error| error.kind())
+}
+
 #[test]
-fn a_restore_sizes_the_sites() {
+fn a_released_restore_sizes_the_sites() {
     let mut state = create_undersized_state();
     let restore = Restore { backup: state.encode().into(), ..Default::default() };
-    apply_command(&mut state, Command::Restore(restore)).unwrap();
+    apply_released_restore(&mut state, restore).unwrap();
     assert_eq!(get_active_relay_count(&state), None);
     assert_eq!(state.snapshot.topology.revision, state.snapshot.revision);
 }
 
 #[test]
-fn restore_starts_a_lineage_and_keeps_the_running_nodes() {
+fn a_released_restore_starts_a_lineage_and_keeps_the_running_nodes() {
     let mut state = create_state();
     let backup = bytes::Bytes::from(state.encode());
     apply_command(
@@ -240,8 +245,8 @@ fn restore_starts_a_lineage_and_keeps_the_running_nodes() {
     )
     .unwrap();
     let truncated = Restore { backup: backup.slice(..backup.len() - 1), ..Default::default() };
-    assert_eq!(apply_command(&mut state, Command::Restore(truncated)), Err(Invalid));
-    apply_command(&mut state, Command::Restore(Restore { backup, ..Default::default() })).unwrap();
+    assert_eq!(apply_released_restore(&mut state, truncated), Err(Invalid));
+    apply_released_restore(&mut state, Restore { backup, ..Default::default() }).unwrap();
     assert_eq!(state.snapshot.revision, Revision::new(2, 4));
     assert!(!state.snapshot.find_user("bo").unwrap().muted);
     assert_eq!(state.snapshot.topology.nodes.len(), 2);
@@ -249,12 +254,12 @@ fn restore_starts_a_lineage_and_keeps_the_running_nodes() {
 }
 
 #[test]
-fn a_restore_keeps_each_administration_record_once() {
+fn a_released_restore_keeps_each_administration_record_once() {
     let mut state = State::new(&Snapshot::default(), "token");
     apply_command(&mut state, Command::LogAdministration("first export".into())).unwrap();
     let restore = Restore { backup: state.encode().into(), ..Default::default() };
     apply_command(&mut state, Command::LogAdministration("second export".into())).unwrap();
-    apply_command(&mut state, Command::Restore(restore)).unwrap();
+    apply_released_restore(&mut state, restore).unwrap();
     let summaries = state.administration_log.iter().map(|record| &record.summary);
     assert!(summaries.filter(|text| text.contains("export")).eq(["first export", "second export"]));
 }

@@ -67,10 +67,6 @@ impl Webhooks {
         self.0.values()
     }
 
-    pub(super) fn with_addition_time(&self, added_at_ms: i64) -> Self {
-        self.0.values().map(|webhook| Webhook { added_at_ms, ..(**webhook).clone() }).collect()
-    }
-
     /// Returns a summary for the administration log.
     pub(super) fn add_webhook(
         &mut self,

@@ -195,7 +195,7 @@ fn a_follower_passes_logged_alerts_to_its_relays() {
 
 /// A relay's work is quadratic in the number of alerts that it receives, and it archives only 4,096.
 #[test]
-fn a_restore_sends_a_relay_a_bounded_number_of_old_emergencies() {
+fn a_released_restore_sends_a_relay_a_bounded_number_of_old_emergencies() {
     let mut fixture = Fixture::start(Cluster::start(1, 1), 1);
     let mut backup = crate::State::clone(fixture.cluster.get_node(1).get_state());
     let build_record =
@@ -203,7 +203,7 @@ fn a_restore_sends_a_relay_a_bounded_number_of_old_emergencies() {
     backup.alerts = Vec::from_iter((0..5000).map(build_record)).iter().collect();
     let restore = crate::Restore { backup: backup.encode().into(), ..Default::default() };
     let request = crate::Request::new("restore", crate::Command::Restore(restore));
-    fixture.cluster.execute_request(1, request);
+    fixture.cluster.execute_request(1, crate::Request { rules_version: 3, ..request });
     fixture.cluster.outcomes.clear();
     assert_eq!(fixture.list_alerts(-1).len(), 5000);
     let sent_count = fixture.advance_ms(100).len();

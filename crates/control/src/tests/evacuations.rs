@@ -274,13 +274,13 @@ fn a_restore_neither_revives_nor_ends_an_evacuation() {
         [1, 2, 3].map(|nonce| sign_start(EvacuationId { site, nonce }, Signer::Authority));
     state.apply_request(&build_record_request("a", sign_end(&first))).unwrap();
     state.apply_request(&build_record_request("b", second.clone())).unwrap();
-    let restore = Restore { backup: state.encode().into(), ..Restore::default() };
+    let backup = state.clone();
     state.apply_request(&build_record_request("c", sign_end(&second))).unwrap();
     state.apply_request(&build_record_request("d", third)).unwrap();
-    for (mut state, expected) in
-        [(state, vec![(1, false), (2, false), (3, true)]), (empty, vec![(1, false)])]
+    for (mut state, expected) in [(state, vec![(1, false), (2, false), (3, true)]), (empty, vec![])]
     {
-        state.apply_request(&Request::new("restore", Command::Restore(restore.clone()))).unwrap();
+        let plan = state.plan_restore(&backup, RestoreOptions::default()).unwrap();
+        state.apply_request(&Request::new("restore", plan.command)).unwrap();
         let copies = state.evacuations.iter_records().map(|record| &record.evacuation);
         assert_eq!(Vec::from_iter(copies.map(|copy| (copy.id.nonce, copy.is_active()))), expected);
     }

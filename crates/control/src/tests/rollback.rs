@@ -638,12 +638,13 @@ fn relays_that_are_ahead_in_a_fork_get_a_new_lineage_at_once() {
 }
 
 #[test]
-fn fork_that_has_a_restore_ends_in_a_later_lineage_unless_its_control_nodes_differ() {
+fn fork_that_has_a_new_lineage_ends_in_a_later_lineage_unless_its_control_nodes_differ() {
     for (has_other_voter, expected_lineage) in [(false, 1001), (true, 1)] {
         let [mut cluster, mut fork] = [1, 1].map(start_with_relays);
         let backup = fork.get_node(1).get_state().encode().into();
         let restore = crate::Restore { backup, min_lineage: 1000, ..Default::default() };
-        commit_command(&mut fork, "restore", Command::Restore(restore));
+        let request = Request::new("restore", Command::Restore(restore));
+        fork.execute_request(1, Request { rules_version: 3, ..request });
         if has_other_voter {
             add_voter(&mut fork, 4);
         }

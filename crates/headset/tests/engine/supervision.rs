@@ -414,10 +414,11 @@ pub fn start_burst(client_count: usize, offset_ms: u64) -> Testbed {
     testbed
 }
 
-/// Returns the request that restores the current state.
+/// Returns the request that returns to the current state in a new lineage, as 0.2.1 restored it.
 pub fn take_backup(testbed: &Testbed) -> Request {
     let backup = testbed.control.get_state().encode().into();
-    Request::new("restore", Command::Restore(Restore { backup, ..Restore::default() }))
+    let restore = Command::Restore(Restore { backup, ..Restore::default() });
+    Request { rules_version: 3, ..Request::new("restore", restore) }
 }
 
 #[test]

@@ -147,7 +147,7 @@ fn undo_follows_renames_and_conflicts_with_a_removal() {
 }
 
 #[test]
-fn versions_from_before_a_restore_or_above_the_current_one_are_conflicts() {
+fn versions_of_changes_that_a_restore_reverted_or_above_the_current_one_are_conflicts() {
     let cluster = start_crew();
     cluster.run_lines(&["backup --output port.backup", "mute Åse"]);
     let old_version = &cluster.run_line("mute Bo")["version"];
@@ -156,8 +156,8 @@ fn versions_from_before_a_restore_or_above_the_current_one_are_conflicts() {
     let new_version = &cluster.run_line("user show Bo")["version"];
     for channel in ["A", "B", "C"] {
         let line = format!("unmute Bo --base-version {old_version}");
-        cluster.expect_failure(&line, 1, "before a restore");
-        cluster.expect_failure(&format!("undo {old_version}"), 1, "before a restore");
+        cluster.expect_failure(&line, 1, "was changed");
+        cluster.expect_failure(&format!("undo {old_version}"), 1, "was changed");
         cluster.run_line(&format!("channel add {channel}"));
     }
     cluster.run_line(&format!("mute Bo --base-version {new_version}"));

@@ -258,7 +258,7 @@ fn running_headsets_follow_a_restore() {
     cluster.run_lines(&["user add Later", "join Anna Yard --wait"]);
     cluster.expect_failure("restore port.backup", 1, "--confirm");
     let restored = cluster.run_line("restore port.backup --confirm");
-    assert!(restored["lineage"].as_u64() > Some(1));
+    assert_eq!(restored["lineage"], 1);
     assert_eq!(
         collect_field(&cluster.run_line("user list"), "channels"),
         vec![json!(["Crane"]); 2]

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use quayvox_api::Request;
 use quayvox_cluster::ports::{DEFAULT_PORT_RANGE, PortAllocator};
-use quayvox_control::{AlertLog, AlertRecord, MAX_REQUEST_SIZE, State};
+use quayvox_control::{AlertLog, AlertRecord, State};
 use quayvox_protocol::access::{Alert, AlertId};
 use quayvox_routing::Role;
 
@@ -235,15 +235,17 @@ fn changes_that_relays_return_after_a_rollback_have_unknown_times() {
 }
 
 #[test]
-fn restore_waits_for_each_relay_and_ignores_no_precondition() {
+fn restore_waits_for_the_headsets_that_it_alters_and_ignores_no_precondition() {
     let cluster = DevCluster::start(&[]);
-    cluster.run_lines(&["user add Anna", "backup --output backup"]);
+    cluster.run_lines(&["user add Anna", "channel add Crane", "backup --output backup"]);
     for line in ["restore backup --confirm", "undo 2"] {
         cluster.expect_failure(&format!("{line} --expected-version 1"), 2, "--expected-version");
     }
+    let _headset = cluster.start_headset("Anna");
+    cluster.run_line("join Anna Crane --wait");
     assert_eq!(cluster.run_line("restore backup --confirm --wait")["in_effect"], true);
-    let relay = &cluster.list_node_names(Role::Relay)[0];
-    cluster.kill_node(relay);
+    cluster.run_line("join Anna Crane --wait");
+    cluster.list_node_names(Role::Relay).iter().for_each(|relay| cluster.kill_node(relay));
     cluster.expect_failure("restore backup --confirm --wait --timeout-ms 8000", 5, "version");
 }
 
@@ -312,7 +314,7 @@ fn retried_enrolment_says_that_it_applied_before_a_rename_or_removal() {
 
 #[test]
 fn alert_list_refuses_a_period_that_starts_before_the_retained_emergencies() {
-    let cluster = DevCluster::start(&["--control-nodes", "1"]);
+    let mut cluster = DevCluster::start(&["--control-nodes", "1"]);
     cluster.run_lines(&["alert list --since 1970-01-01T00:00Z", "backup --output port.backup"]);
     let path = cluster.get_path("port.backup");
     let mut state = State::decode(&std::fs::read(&path).unwrap()).unwrap();
@@ -322,27 +324,18 @@ fn alert_list_refuses_a_period_that_starts_before_the_retained_emergencies() {
         AlertRecord::new(nonce as i64 * 1000, alert.into_acknowledged("Dora"))
     }));
     state.alerts = AlertLog::from_iter(&records);
-    std::fs::write(path, state.encode()).unwrap();
-    cluster.run_line("restore port.backup --confirm");
+    std::fs::write(&path, state.encode()).unwrap();
+    cluster.kill_node("control-0");
+    erase_disk(&cluster, "control-0");
+    let mut command = create_command(&[]);
+    command.args(&cluster.get_node("control-0").command[1..]).arg("--restore-disk").arg(path);
+    expect_success(command.output().unwrap());
+    cluster.restart_node("control-0");
+    cluster.wait_until_healthy();
 
     let expected_text = "since must be at least 1970-01-01T00:00:01Z";
     cluster.expect_failure("alert list --since 1970-01-01T00:00:00Z", 1, expected_text);
     let alerts = cluster.run_line("alert list --since 1970-01-01T00:00:01Z");
     assert_eq!(alerts.as_array().unwrap().len(), 99_999, "`since` is exclusive");
     assert_eq!(cluster.run_line("alert list"), json!([]));
-}
-
-#[test]
-fn large_restore_archives_the_omitted_audit_records_before_it_is_submitted() {
-    let cluster = DevCluster::start(&["--control-nodes", "1"]);
-    cluster.run_lines(&["user add Anna", "backup --output port.backup"]);
-    let path = cluster.get_path("port.backup");
-    let mut state = State::decode(&std::fs::read(&path).unwrap()).unwrap();
-    // The trimmed backup still exceeds `MAX_REQUEST_SIZE`, so its submission fails.
-    let padding = quayvox_control::Command::LogAdministration(" ".repeat(MAX_REQUEST_SIZE));
-    state.apply_request(&quayvox_control::Request::new("padding", padding)).unwrap();
-    std::fs::write(path, state.encode()).unwrap();
-    cluster.expect_failure("restore port.backup --confirm", 1, "a change has at most");
-    let archive_directory = cluster.get_node("control-0").data_dir.join("audit-archive");
-    assert_eq!(archive_directory.read_dir().map_or(0, Iterator::count), 1);
 }

@@ -289,28 +289,8 @@ impl Snapshot {
             },
             ..Self::default()
         };
-        for channel in record.channels.iter().map(Channel::from) {
-            if !channel.id.is_call() {
-                snapshot.channel_ids.insert(&fold_name(&channel.name), channel.id);
-            }
-            snapshot.patched_channels.extend(channel.patches.first().map(|_| channel.id));
-            snapshot.channels.insert(channel.id, Arc::new(channel));
-        }
-        for user in record.users.iter().map(User::from) {
-            for id in user.iter_memberships() {
-                let channel = snapshot.channels.get_mut(&id).ok_or_else(|| {
-                    DecodeError::Invalid(format!("user {} is in the unknown channel {id}", user.id))
-                })?;
-                Arc::make_mut(channel).listeners.insert(user.id);
-            }
-            snapshot.user_ids.insert(&fold_name(&user.name), user.id);
-            if let Some(number) = &user.number {
-                snapshot.number_ids.insert(&fold_number(number), user.id);
-            }
-            snapshot.browser_users.extend((user.kind == UserKind::Browser).then_some(user.id));
-            snapshot.external_users.extend((!user.get_capabilities().is_staff).then_some(user.id));
-            snapshot.users.insert(user.id, Arc::new(user));
-        }
+        let channels = record.channels.iter().map(Channel::from);
+        snapshot.insert_entities(channels, record.users.iter().map(User::from))?;
         // A repeated id would leave names and listeners that the content hash does not cover.
         if (snapshot.users.len(), snapshot.channels.len())
             != (record.users.len(), record.channels.len())
@@ -318,5 +298,36 @@ impl Snapshot {
             return Err(DecodeError::Invalid("two users or two channels have the same id".into()));
         }
         Ok(snapshot)
+    }
+
+    /// Also fills the indexes, and the listeners of `channels`.
+    pub(crate) fn insert_entities(
+        &mut self,
+        channels: impl Iterator<Item = Channel>,
+        users: impl Iterator<Item = User>,
+    ) -> Result<(), DecodeError> {
+        for channel in channels {
+            if !channel.id.is_call() {
+                self.channel_ids.insert(&fold_name(&channel.name), channel.id);
+            }
+            self.patched_channels.extend(channel.patches.first().map(|_| channel.id));
+            self.channels.insert(channel.id, Arc::new(channel));
+        }
+        for user in users {
+            for id in user.iter_memberships() {
+                let channel = self.channels.get_mut(&id).ok_or_else(|| {
+                    DecodeError::Invalid(format!("user {} is in the unknown channel {id}", user.id))
+                })?;
+                Arc::make_mut(channel).listeners.insert(user.id);
+            }
+            self.user_ids.insert(&fold_name(&user.name), user.id);
+            if let Some(number) = &user.number {
+                self.number_ids.insert(&fold_number(number), user.id);
+            }
+            self.browser_users.extend((user.kind == UserKind::Browser).then_some(user.id));
+            self.external_users.extend((!user.get_capabilities().is_staff).then_some(user.id));
+            self.users.insert(user.id, Arc::new(user));
+        }
+        Ok(())
     }
 }

@@ -1,9 +1,8 @@
 """A talker's client is killed and restarted during a burst, on a channel of 35 users.
 
-With `--restore`, a restore that changes the channel's name cuts the burst. `--control` has 5 users.
+`--control` has 5 users.
 """
 
-import sys
 import time
 
 from testbed import run_scenario
@@ -15,19 +14,13 @@ def run_test(cluster, is_control):
     signaller, driver = (
         cluster.start_headset(user, "ptt", is_recorded=True) for user in ("Signaller", "Driver")
     )
-    if "--restore" in sys.argv:
-        cluster.run_ctl("backup", "--output", "routes.backup")
-        cluster.run_ctl("channel", "update", "Berth", "--name", "Berth 2", "--confirm")
     time.sleep(2)
     signaller.write_command("press")
     time.sleep(2)
     cut_at = time.time()
     assert driver.measure_audible_s(signaller, cut_at - 1, cut_at) > 0.7, "the burst is not heard"
-    if "--restore" in sys.argv:
-        cluster.run_ctl("restore", "routes.backup", "--confirm")
-    else:
-        signaller.kill_process()
-        signaller.start_process()
+    signaller.kill_process()
+    signaller.start_process()
     time.sleep(5)
     driver.print_events(cut_at)
     if driver.find_gaps(signaller, cut_at, time.time(), 3) and not driver.find_events(

@@ -252,8 +252,6 @@ class Step:
             return
         elif was_killed and (expected["target"] or "").startswith(EMERGENCY):
             run_command(headset, "answer-emergency")
-        elif verb == "restore" and not actual["target"]:
-            run_command(headset, f"channel {expected['target']}")
 
     def check_result(self, *options):
         if not self.headset:

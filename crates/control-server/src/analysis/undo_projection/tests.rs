@@ -61,9 +61,10 @@ fn draw_operations(routes: &Snapshot, serial: usize, rng: &mut SmallRng) -> Vec<
 
 fn build_random_state(seed: u64, change_count: usize) -> (NodeState, AuditCache) {
     let (mut state, rng) = (NodeState::default(), &mut SmallRng::seed_from_u64(seed));
-    // A restore gives the log its first base.
+    // A released restore gives the log its first base.
     let restore = Restore { backup: state.replicated.encode().into(), ..Restore::default() };
-    state.replicated.apply_request(&Request::new("restore", Command::Restore(restore))).unwrap();
+    let request = Request::new("restore", Command::Restore(restore));
+    state.replicated.apply_request(&Request { rules_version: 3, ..request }).unwrap();
     let users =
         (0..USER_COUNT).map(|index| json!({"op": "add_user", "name": format!("User {index}")}));
     let channels = (0..CHANNEL_COUNT)

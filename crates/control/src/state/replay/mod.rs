@@ -61,6 +61,8 @@ pub(crate) enum Rule {
     ScheduleOrder,
     /// The inverse of a merge of patches keeps the links of each.
     PatchSplits,
+    /// A restore is a change, which leaves schedules alone. This ends `CancellationRecords`.
+    OrdinaryRestores,
 }
 
 impl Rule {
@@ -68,7 +70,7 @@ impl Rule {
         use Rule::*;
         match self {
             DurableRevocations => 1,
-            PatchSplits => 4,
+            OrdinaryRestores | PatchSplits => 4,
             Origins | AccountVersions | SessionDigests | ScheduleOwnership => 2,
             CurrentCommands | LoggedSites | CancellationRecords | ExemptSizing | PatchInverses
             | ExactSiteLimits | AuditMarks | ExplicitRoleChanges | ListedRights | ScheduleOrder => {

@@ -27,11 +27,11 @@ pub enum RecoveryCommand {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// Replace all users and channels with a backup's; running relays and headsets follow
+    /// Replace all users and channels with a backup's, in one change
     #[command(after_help = "Example:\n  quayvox ctl restore port.backup --confirm")]
     Restore {
         file: PathBuf,
-        /// Let the headsets of users who were removed after the backup work again
+        /// Let the headsets and badges of users who were removed after the backup work again
         #[arg(long)]
         revive_removed_users: bool,
     },
@@ -77,7 +77,7 @@ async fn restore_backup(
     let backup = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
     ensure!(
         context.options.confirm,
-        "a restore discards every change since the backup; \
+        "a restore reverts every change to users and channels since the backup; \
          take a new backup, then pass --confirm"
     );
     let request = Request::post_bytes("/v1/restore", "application/octet-stream", backup.into());

@@ -1,13 +1,13 @@
-//! Merges a backup with the running state, for a live restore.
+//! Merges a backup with the running state.
 
 use std::sync::Arc;
 
 use quayvox_routing::{Lineage, SiteId, Snapshot, UserId, Version};
 
 use super::displaced_headsets::DisplacedHeadsets;
-use super::replay::Rule;
-use super::revocations::{build_recovery_update, retain_records};
-use super::validation::reject_as_invalid;
+use super::lineage_restores::LineageRestore;
+use crate::state::revocations::{build_recovery_update, retain_records};
+use crate::state::validation::reject_as_invalid;
 use crate::*;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,8 +36,8 @@ pub(super) fn build_restored_state(
     restore: &Restore,
 ) -> Result<State, Rejection> {
     let backup = BackupMerge::decode_backup(restore)?;
-    let (is_ancestor, shares_credential) =
-        (current.descends_from(&backup), current.shares_credential(&backup));
+    let shares_credential = current.shares_credential(&backup);
+    let is_ancestor = current.descends_from(&backup.snapshot, shares_credential);
     let relation = match (is_ancestor, shares_credential) {
         (true, _) => BackupRelation::Ancestor,
         (false, false) => BackupRelation::Foreign,
@@ -51,9 +51,6 @@ pub(super) fn build_restored_state(
     let mut merge = BackupMerge::new(current, backup, restore, relation)?;
     merge.routes.update_active_relay_counts();
     merge.merge_headsets_and_badges(request);
-    if !is_new_cluster {
-        current.expire_ended_users(&mut merge.routes);
-    }
     merge.running.continue_versions(&mut merge.routes);
     merge.restored.map_site_limits(&merge.routes);
     merge.restored.certificates.remove_node_records();
@@ -85,11 +82,6 @@ pub(super) fn build_restored_state(
             *due_at_ms > request.time_ms && !restored.schedules.records.contains_key(id)
         })
         .collect();
-    // A restore must neither revive a removed receiver, nor post the backup's past events again.
-    merge.restored.webhooks = match is_new_cluster && current.webhooks.is_empty() {
-        true => merge.restored.webhooks.with_addition_time(request.time_ms),
-        false => current.webhooks.clone(),
-    };
     merge.keep_running_administration(is_new_cluster);
     Ok(merge.finish_state(request))
 }
@@ -144,7 +136,7 @@ impl<'a> BackupMerge<'a> {
         }
         if let Some(((revived, shares_user_ids), index)) = revived.zip(displaced_index) {
             running.displaced_headsets.truncate(index);
-            revived.revive_headsets(routes, shares_user_ids);
+            revived.reenrol_headsets(routes, shares_user_ids);
         }
         restored.displaced_headsets = running.displaced_headsets.clone();
         let records = &mut restored.displaced_headsets;
@@ -156,9 +148,9 @@ impl<'a> BackupMerge<'a> {
                 );
                 records.drain(..records.len().saturating_sub(DisplacedHeadsets::MAX_COUNT));
             }
-            BackupRelation::Unknown => {
-                records.iter_mut().for_each(|displaced| Arc::make_mut(displaced).2 = true)
-            }
+            BackupRelation::Unknown => records
+                .iter_mut()
+                .for_each(|displaced| Arc::make_mut(displaced).has_later_restore = true),
             BackupRelation::Ancestor => {}
         }
         let running = (&running.badges, &running.snapshot);
@@ -166,7 +158,7 @@ impl<'a> BackupMerge<'a> {
         if let Some(displaced) = displaced.filter(|_| !is_ancestor) {
             let last_restore = current.iter_restores().last();
             // A repeated restore of another cluster's backup is of an ancestor, and has no mark.
-            let is_repaired = displaced.0.2
+            let is_repaired = displaced.0.has_later_restore
                 && last_restore.is_some_and(|(revision, _)| !current.is_foreign_restore(revision));
             restored.badges.keep_displaced_badges(
                 routes,
@@ -219,14 +211,6 @@ impl<'a> BackupMerge<'a> {
         restored.certificates.records.extend(current.certificates.records.clone());
         restored.enrolments.headsets.extend(current.enrolments.headsets.clone());
         restored.enrolments.revocation_count = current.enrolments.revocation_count;
-        // Like nodes, access points are the running installation's.
-        if current.places.count_places() > 0 {
-            restored.places = current.places.clone();
-        }
-        let assets = std::mem::replace(&mut restored.site_assets, current.site_assets.clone());
-        restored.site_assets.merge_backup(&assets);
-        let evacuations = std::mem::replace(&mut restored.evacuations, current.evacuations.clone());
-        restored.evacuations.merge_backup(&evacuations, &current.snapshot.topology);
         if !current.principals.accounts.is_empty() {
             restored.principals.accounts = current.principals.accounts.clone();
         }
@@ -249,26 +233,22 @@ impl<'a> BackupMerge<'a> {
 
     pub fn finish_state(self, request: &Request) -> State {
         let Self { current, mut restored, mut routes, relation, .. } = self;
-        let origin =
-            if relation == BackupRelation::Foreign { State::FOREIGN_BACKUP_MARK } else { "" };
-        let (backup_revision, lineage) = (restored.snapshot.revision, routes.revision.lineage);
+        let (backup_revision, revision) = (restored.snapshot.revision, routes.revision);
         restored.snapshot.revision = routes.revision;
         restored.snapshot.recovery = current.snapshot.recovery.clone();
         routes.recovery = current.snapshot.recovery.clone();
         routes.recovery.replaced_revisions.insert(routes.revision, current.snapshot.revision);
         routes.recovery.apply_update(Some(&build_recovery_update(&restored, request, true)));
         restored.replace_snapshot(routes);
-        let summary = format!("restore {origin}{backup_revision} as lineage {lineage}");
-        restored.administration_log.append_record(request, summary);
+        let is_foreign = relation == BackupRelation::Foreign;
+        let restore = LineageRestore::new(request, revision, backup_revision, is_foreign);
+        restored.administration_log.append_record(request, restore.record.summary.clone());
+        restored.lineage_restores = current.lineage_restores.update(revision, restore);
         restored
     }
 }
 
 impl State {
-    pub(super) fn has_only_browser_users(&self) -> bool {
-        self.snapshot.users.len() == self.snapshot.iter_browser_users().count()
-    }
-
     pub(super) fn knows_schedule(&self, id: &str) -> bool {
         self.schedules.records.contains_key(id) || self.displaced_schedules.contains_key(id)
     }

@@ -1,12 +1,39 @@
-//! A restore below rules version 3. It takes the backup's version and audit log, and treats no
-//! backup as an ancestor or as foreign.
+//! [`Command::Restore`], with which releases up to 0.2.1 merged a whole backup into the running
+//! state, and started a lineage. Nothing writes it any more.
+
+mod ancestry;
+mod badges;
+pub(in crate::state) mod cancellations;
+pub(in crate::state) mod displaced_headsets;
+mod displaced_logs;
+pub(in crate::state) mod lineage_restores;
+mod merge;
+#[cfg(test)]
+mod tests;
 
 use super::Rule;
-use crate::state::backup_merge::{BackupMerge, BackupRelation};
 use crate::state::revocations::retain_records;
+use crate::state::validation::reject_as_invalid;
 use crate::*;
+use merge::{BackupMerge, BackupRelation};
 
 pub(in crate::state) fn build_restored_state(
+    current: &State,
+    request: &Request,
+    restore: &Restore,
+) -> Result<State, Rejection> {
+    if request.has_rule(Rule::OrdinaryRestores) {
+        Err(reject_as_invalid("from rules version 4, a restore is a change"))
+    } else if request.has_rule(Rule::CurrentCommands) {
+        merge::build_restored_state(current, request, restore)
+    } else {
+        build_unrelated_state(current, request, restore)
+    }
+}
+
+/// Below rules version 3, a restore takes the backup's version and audit log, and treats no backup
+/// as an ancestor or as foreign.
+fn build_unrelated_state(
     current: &State,
     request: &Request,
     restore: &Restore,

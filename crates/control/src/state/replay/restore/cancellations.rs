@@ -9,15 +9,15 @@ use prost::Message;
 use quayvox_protocol::access::WireRevision;
 use quayvox_routing::Revision;
 
-use super::schedules::summarize_cancellation;
 use crate::Rule;
+use crate::state::schedules::summarize_cancellation;
 use crate::{ScheduledChange, State};
 
 const MAX_CANCELLATION_COUNT: usize = 10_000;
 
 /// From rules version 3.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct Cancellations {
+pub(in crate::state) struct Cancellations {
     /// By id. A restore drops a due schedule anyway.
     due_times_ms: OrdMap<Arc<str>, i64>,
     /// Cancellations up to this revision may be missing.
@@ -26,7 +26,7 @@ pub(super) struct Cancellations {
 
 /// The stored form of [`Cancellations`].
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct CancellationsRecord {
+pub(in crate::state) struct CancellationsRecord {
     #[prost(btree_map = "string, int64", tag = 1)]
     due_times_ms: BTreeMap<String, i64>,
     #[prost(message, optional, tag = 2)]
@@ -48,7 +48,11 @@ impl From<CancellationsRecord> for Cancellations {
 
 impl State {
     /// `time_ms` is at most the present time.
-    pub(super) fn record_cancellation(&mut self, schedule: &ScheduledChange, time_ms: i64) {
+    pub(in crate::state) fn record_cancellation(
+        &mut self,
+        schedule: &ScheduledChange,
+        time_ms: i64,
+    ) {
         let due_times_ms = &mut self.cancellations.due_times_ms;
         let due_entries = due_times_ms.iter().filter(|(_, due_at_ms)| **due_at_ms <= time_ms);
         for id in Vec::from_iter(due_entries.map(|(id, _)| id.clone())) {
@@ -61,7 +65,7 @@ impl State {
         self.cancellations.due_times_ms.insert(schedule.id.as_str().into(), schedule.due_at_ms);
     }
 
-    pub(super) fn mark_cancellations_incomplete(&mut self) {
+    pub(in crate::state) fn mark_cancellations_incomplete(&mut self) {
         self.cancellations.incomplete_until = Some(self.snapshot.revision.into());
     }
 

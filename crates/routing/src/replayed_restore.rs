@@ -1,4 +1,4 @@
-//! Restores a backup's routes into a running cluster.
+//! The routes after a restore in the log of a release up to 0.2.1. Only its replay uses this.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,14 +1,16 @@
-"""After a restore, a headset with the new lineage is silent behind relays that
-missed it.
+"""A headset that has applied a restore must talk and hear behind relays that missed it.
 
 --case roam: it goes to a cut-off site. --case primary: its primary relay is cut off from the
 other nodes.
---control makes an ordinary change of the same users instead of the restore.
+--recovery forces a recovery, which starts a lineage, instead of the restore.
+--control makes an ordinary change of the same users instead.
 """
 
+import shutil
+import sys
 import time
 
-from testbed import get_case, run_scenario
+from testbed import CONTROLS, get_case, run_scenario
 
 
 def send_burst(headset, duration_s):
@@ -20,6 +22,16 @@ def send_burst(headset, duration_s):
     return start, time.time()
 
 
+def force_recovery(cluster):
+    for name in CONTROLS:
+        cluster.stop_node(name)
+        shutil.rmtree(cluster.directory / "run" / name)
+    for name in CONTROLS:
+        cluster.start_node(name)
+    time.sleep(3)
+    cluster.run_ctl("recover", "--confirm", "--timeout-ms", "30000")
+
+
 def run_test(cluster, is_control):
     is_roaming = get_case("roam") == "roam"
     cluster.start_cluster(relay_counts={"north": 2, "south": 2})
@@ -29,6 +41,8 @@ def run_test(cluster, is_control):
     time.sleep(3)
     assert ben.measure_audible_s(anna, *send_burst(anna, 2)) > 1
     cluster.run_ctl("backup", "--output", "port.backup")
+    cluster.api.apply_change({"op": "add_channel", "name": "Gate"})
+    cluster.run_ctl("join", "Anna", "Gate", "--listen-only", "--wait")
     if is_roaming:
         cluster.cut_network(
             "line",
@@ -53,6 +67,8 @@ def run_test(cluster, is_control):
             {"op": "add_channel", "name": "Yard"},
             {"op": "join", "user": "Anna", "channel": "Yard"},
         )
+    elif "--recovery" in sys.argv:
+        force_recovery(cluster)
     else:
         cluster.run_ctl("restore", "port.backup", "--confirm")
     anna.require_event("view_applied", start)

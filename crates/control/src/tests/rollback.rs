@@ -358,10 +358,10 @@ fn rollback_to_disks_from_before_the_first_start_gives_no_version_twice() {
 }
 
 #[test]
-#[should_panic(expected = "known limit:")]
+#[should_panic(expected = "known issue:")]
 fn rollback_of_every_running_node_to_before_the_first_start_gives_no_version_twice() {
     let [first_outcome, outcome] = roll_back_to_first_disks(true);
-    assert!(outcome != first_outcome, "known limit: two changes are {outcome:?}");
+    assert!(outcome != first_outcome, "known issue: two changes are {outcome:?}");
 }
 
 fn commit_command(cluster: &mut Cluster, key: &str, command: Command) {

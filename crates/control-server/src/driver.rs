@@ -193,19 +193,17 @@ impl Driver {
     }
 
     fn update_clock(&mut self) {
-        let (now, time_ms) = (Instant::now(), Timestamp::now().as_millisecond());
         let NodeState { clock, status, replicated, .. } = &mut self.state;
+        let (now, time_ms) = (clock.monotonic.now(), Timestamp::now().as_millisecond());
         let min_time_ms = replicated.audit.last().map_or(0, |record| record.time_ms);
-        clock.detect_pause(now, status.node);
-        clock.record_sample(now, status.node, time_ms);
-        clock.update_estimate(now, status.node, status.voters.len(), min_time_ms);
+        clock.update_estimate(now, (status.node, time_ms), status.voters.len(), min_time_ms);
         clock.confirm_estimate(now, &status.voters);
         self.control.set_wall_clock(time_ms);
         self.control.set_cluster_time(self.clock.now(), clock.get_time().as_millisecond());
     }
 
     fn record_relay_clock(&mut self, relay: NodeId, message: &RelayToControl) {
-        let NodeState { clock, status, replicated, .. } = &mut self.state;
+        let NodeState { clock, replicated, .. } = &mut self.state;
         let topology = &replicated.snapshot.topology;
         if let RelayToControl::Status(RelayReport { wall_clock_ms: Some(time_ms), .. }) = message
             && clock.get_majority_time().is_none()
@@ -214,12 +212,12 @@ impl Driver {
             && topology.iter_nodes(Role::Control).all(|node| node.address.ip() != host)
         {
             for node in topology.iter_nodes(Role::Control) {
-                clock.set_control_site(node.id, node.site);
+                clock.control_sites.insert(node.id, node.site);
             }
             let relays = topology.iter_nodes(Role::Relay);
             let enrolled = relays.filter(|relay| !replicated.unenrolled_nodes.contains(&relay.id));
             clock.relay_sites = enrolled.map(|relay| relay.site).collect();
-            clock.record_relay_sample(Instant::now(), status.node, (host, site), *time_ms);
+            clock.record_relay_sample(clock.monotonic.now(), (host, site), *time_ms);
         }
     }
 
@@ -241,12 +239,10 @@ impl Driver {
                     soft.handle_message(Instant::now(), Timestamp::now(), relay, message)
                 });
             }
-            Event::PeerClock { node, time_ms } => self.state.clock.record_peer_sample(
-                Instant::now(),
-                self.state.status.node,
-                node,
-                time_ms,
-            ),
+            Event::PeerClock { node, time_ms } => {
+                let clock = &mut self.state.clock;
+                clock.record_peer_sample(clock.monotonic.now(), node, time_ms);
+            }
             Event::DuplicateRelay { relay, address } => {
                 self.soft_state.submit_edit(move |soft| {
                     soft.duplicate_relays.insert(relay, (address, Instant::now()));

@@ -14,6 +14,7 @@ pub mod renewal;
 pub mod signing;
 pub mod storage;
 pub mod time;
+pub mod time_estimator;
 pub mod transfer;
 pub mod transport;
 pub mod trunk;

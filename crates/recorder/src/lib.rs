@@ -1,7 +1,6 @@
 //! The recorder. [`Recorder`] is a state machine without I/O, which turns the messages of relays and
 //! control nodes into jobs. A thread of the process runs them on a [`Store`].
 
-mod cluster_time;
 mod intake;
 mod machine;
 mod monitor;

@@ -7,18 +7,20 @@ use std::time::Duration;
 use prost::Message;
 use quayvox_protocol::machine::{MessageEndpoint, Timed};
 use quayvox_protocol::recording::{
-    BackfillPage, Batch, ClockReply, Evidence, FromRecorder, GapRequest, Query, QueryResult,
-    RecorderHealth, StatusRequest, ToRecorder,
+    BackfillPage, Batch, ClockOffset, ClockReply, Evidence, FromRecorder, GapRequest, Query,
+    QueryResult, RecorderHealth, StatusRequest, ToRecorder,
 };
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::time_estimator::TimeEstimator;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
 use quayvox_routing::{Node, NodeId, Role, Topology};
 
-use crate::cluster_time::ClusterTime;
 use crate::intake::Intake;
 use crate::partner::{PartnerLink, iter_partners, iter_sending_relays};
 use crate::store::{BackfillProgress, Gap, ReceivedPage, RecordSources, SourceKind};
 
+/// A smaller difference would only move records in time.
+const CLOCK_TOLERANCE: Duration = Duration::from_millis(200);
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A write that takes longer counts as failed.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -85,7 +87,9 @@ struct PendingWrite {
 pub struct Recorder {
     node: NodeId,
     topology: Arc<Topology>,
-    time: ClusterTime,
+    /// The cluster's time, once a majority of the control nodes has confirmed it.
+    time: TimeEstimator<ConnectionId>,
+    wall_offset: ClockOffset,
     peers: BTreeMap<ConnectionId, Peer>,
     /// When each relay that selects this recorder counts as silent.
     relay_deadlines: BTreeMap<NodeId, LocalTime>,
@@ -115,7 +119,8 @@ impl Recorder {
             node,
             relay_deadlines: collect_relay_deadlines(node, &topology, now),
             topology,
-            time: ClusterTime::new(now, wall_time_ms),
+            time: TimeEstimator::default(),
+            wall_offset: ClockOffset::from_sample(now, wall_time_ms),
             peers: BTreeMap::new(),
             intake: Intake::default(),
             intake_size: 0,
@@ -183,9 +188,22 @@ impl Recorder {
         }
     }
 
-    /// States that the cluster's time was `time_ms` at some instant from `sent_at` to `now`.
-    pub fn confirm_time(&mut self, sent_at: LocalTime, now: LocalTime, time_ms: i64) {
-        self.time.record_sample(sent_at, now, time_ms);
+    /// States that the time of `source` was `time_ms` at some instant from `sent_at` to `now`.
+    pub fn confirm_time(
+        &mut self,
+        source: ConnectionId,
+        sent_at: LocalTime,
+        now: LocalTime,
+        time_ms: i64,
+    ) {
+        if let Some(sample) = ClockOffset::from_round_trip(sent_at, now, time_ms) {
+            self.time.record_round_trip(now, source, sample);
+            self.time.update_estimate(now, CLOCK_TOLERANCE);
+        }
+    }
+
+    fn get_time_ms(&self, now: LocalTime) -> i64 {
+        self.time.offset.unwrap_or(self.wall_offset).convert_time(now)
     }
 
     pub fn poll_job(&mut self) -> Option<Job> {
@@ -255,7 +273,7 @@ impl Recorder {
 
     /// Returns whether each relay has delivered its backlog up to `until_ms`, or counts as down.
     fn has_received_backlogs(&self, now: LocalTime, until_ms: i64) -> bool {
-        let time_ms = self.time.get_time_ms(now);
+        let time_ms = self.get_time_ms(now);
         let until_ms = until_ms.min(time_ms - WRITE_INTERVAL.as_millis() as i64);
         // A recorder that cannot write takes no backlog.
         self.store_health.write_error.is_some()
@@ -289,7 +307,7 @@ impl Recorder {
                 sources.get(self.partner.failure_count % sources.len().max(1))
             && health.write_error.is_none()
             && !health.is_nearly_full
-            && self.time.is_confirmed()
+            && self.time.offset.is_some()
         {
             let is_open = |connection: &ConnectionId| self.peers.contains_key(connection);
             let command = self.partner.request_page(partner, request.clone(), is_open);
@@ -324,8 +342,8 @@ impl Recorder {
                 self.relay_deadlines.entry(relay).and_modify(|time| *time = now + RELAY_TIMEOUT);
                 let reply = ClockReply {
                     requested_at_micros,
-                    time_ms: self.time.get_time_ms(now),
-                    is_unconfirmed: !self.time.is_confirmed(),
+                    time_ms: self.get_time_ms(now),
+                    is_unconfirmed: self.time.offset.is_none(),
                 };
                 self.send_message(connection, FromRecorder::ClockReply(reply));
             }
@@ -409,7 +427,7 @@ impl Recorder {
         request: StatusRequest,
     ) {
         if let Some(sent_at) = request.echoed_micros.map(LocalTime::from_micros) {
-            self.confirm_time(sent_at, now, request.time_ms);
+            self.confirm_time(connection, sent_at, now, request.time_ms);
         }
         self.removed_key_hashes.extend(request.removed_key_hashes.into_iter().map(Vec::from));
         if let Some(topology) = request.topology.and_then(|bytes| Topology::decode(&bytes).ok()) {
@@ -438,8 +456,8 @@ impl Recorder {
         self.intake_size = 0;
         self.jobs.push_back(Job::Write {
             evidence: self.intake.take_evidence(),
-            time_ms: self.time.get_time_ms(now),
-            removes_expired: self.time.is_confirmed(),
+            time_ms: self.get_time_ms(now),
+            removes_expired: self.time.offset.is_some(),
             backfill_page: self.backfill_page.take().map(Box::new),
             removed_key_hashes: std::mem::take(&mut self.removed_key_hashes),
             sources: RecordSources {
@@ -520,7 +538,7 @@ mod tests {
                 recorder.answer_status_request(NOW, ConnectionId(1), request.clone());
             }
         }
-        (recorder.time.get_time_ms(NOW), recorder.time.is_confirmed())
+        (recorder.get_time_ms(NOW), recorder.time.offset.is_some())
     }
 
     #[test]

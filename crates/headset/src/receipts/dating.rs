@@ -4,33 +4,24 @@ use std::time::Duration;
 
 use quayvox_protocol::recording::{ClockOffset, ReceiptBatch};
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::time_estimator::TimeEstimator;
 
-/// A status that is earlier by more than this may have waited in a queue.
-const MAX_DELAY_MS: i64 = 500;
-/// Exceeds the time in which a paused headset reads its queued messages.
-const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
 /// A wall clock that has advanced more across a restart was set meanwhile.
 const MAX_DOWNTIME_MS: i64 = 365 * 86_400_000;
 
 #[derive(Default)]
 pub(super) struct ReceiptClock {
-    /// `None` until a relay with a recorder has sent the time.
-    pub offset: Option<ClockOffset>,
+    /// It has no offset until a relay with a recorder has sent the time.
+    pub time: TimeEstimator<()>,
     /// The offset of the host's wall clock, which measures only the time across a restart.
     pub wall_offset: ClockOffset,
     pub started_at: Option<LocalTime>,
-    /// Each status since then has stated an earlier time than `offset` gives.
-    behind_since: Option<LocalTime>,
 }
 
 impl ReceiptClock {
     pub fn record_sample(&mut self, now: LocalTime, time_ms: i64) {
-        let sample = ClockOffset::from_sample(now, time_ms);
-        if self.offset.is_none_or(|offset| offset.0.saturating_sub(sample.0) <= MAX_DELAY_MS)
-            || now > *self.behind_since.get_or_insert(now) + CONFIRMATION_DELAY
-        {
-            (self.offset, self.behind_since) = (Some(sample), None);
-        }
+        self.time.record_one_way_sample(now, (), time_ms);
+        self.time.update_estimate(now, Duration::ZERO);
     }
 
     /// Converts the times of `batch`, which an earlier process stored undated, to the cluster's.
@@ -40,7 +31,7 @@ impl ReceiptClock {
         let newest_ms = iter_times(batch).map(|time_ms| *time_ms).max().unwrap_or(wall_start_ms);
         // A wall clock that was reset or set measures nothing, so the restart counts as immediate.
         let is_continuous = (0..MAX_DOWNTIME_MS).contains(&wall_start_ms.saturating_sub(newest_ms));
-        let start_ms = self.offset.unwrap_or_default().convert_time(started_at);
+        let start_ms = self.time.offset.unwrap_or_default().convert_time(started_at);
         shift_times(
             batch,
             start_ms.saturating_sub(if is_continuous { wall_start_ms } else { newest_ms }),

@@ -109,7 +109,7 @@ impl ReceiptLog {
         });
         let index = extended.unwrap_or_else(|| {
             let receipt = Receipt { span, user, ..Receipt::default() };
-            push_record(&mut self.receipts, receipt, self.clock.offset);
+            push_record(&mut self.receipts, receipt, self.clock.time.offset);
             self.receipts.len() - 1
         });
         let receipt = &mut self.receipts[index];
@@ -180,7 +180,7 @@ impl ReceiptLog {
         };
         match self.alarms.back_mut().filter(is_same) {
             Some(last) => last.subject = last.subject.max(alarm.subject),
-            None => push_record(&mut self.alarms, alarm, self.clock.offset),
+            None => push_record(&mut self.alarms, alarm, self.clock.time.offset),
         }
         if !std::mem::replace(&mut self.is_flush_pending, true) {
             self.quiet_at = self.quiet_at.max(now + self.jitter);
@@ -206,7 +206,7 @@ impl ReceiptLog {
 
     pub fn poll_timeout(&self) -> Option<LocalTime> {
         let timeout = self.store_at.map_or(self.quiet_at, |time| time.min(self.quiet_at));
-        (self.is_flush_pending && self.clock.offset.is_some()).then_some(timeout)
+        (self.is_flush_pending && self.clock.time.offset.is_some()).then_some(timeout)
     }
 
     /// `primary` is `None` while the link is down or congested. Receipts are then stored instead.
@@ -252,7 +252,7 @@ impl ReceiptLog {
         store: &mut StateStore,
         commands: &mut VecDeque<TransportCommand>,
     ) {
-        if self.clock.offset.is_some() && !self.is_suspended {
+        if self.clock.time.offset.is_some() && !self.is_suspended {
             self.seal_records(now);
             if self.outbox.has_overdue_batch(now) {
                 self.outbox.store_batches(store);
@@ -266,7 +266,8 @@ impl ReceiptLog {
         self.seal_records(now + QUIET_DELAY);
         self.outbox.store_batches(store);
         let mut batches = self.undated_batches.clone();
-        if self.clock.offset.is_none() && !(self.receipts.is_empty() && self.alarms.is_empty()) {
+        if self.clock.time.offset.is_none() && !(self.receipts.is_empty() && self.alarms.is_empty())
+        {
             let (receipts, alarms) = (self.receipts.clone().into(), self.alarms.clone().into());
             let mut batch = ReceiptBatch { id: 0, receipts, alarms, is_undated: true };
             shift_times(&mut batch, self.clock.wall_offset.0);
@@ -285,7 +286,7 @@ impl ReceiptLog {
 
     /// Moves the alarms, and the receipts of bursts that have ended at `now`, to the outbox.
     fn seal_records(&mut self, now: LocalTime) {
-        let Some(ClockOffset(offset_ms)) = self.clock.offset else { return };
+        let Some(ClockOffset(offset_ms)) = self.clock.time.offset else { return };
         let ended_before_ms = ClockOffset::default().convert_time(now) - BURST_TIMEOUT_MS;
         self.receipts.retain(|receipt| {
             let has_ended = receipt.span.get_end_ms() <= ended_before_ms;

@@ -117,7 +117,7 @@ impl RecorderFeed {
 
     /// Sends a headset nothing in a cluster without recorders, and until the time is known.
     pub fn send_status(&mut self, now: LocalTime, connection: ConnectionId) {
-        let Some(clock_offset) = self.clock.offset else { return };
+        let Some(clock_offset) = self.clock.time.offset else { return };
         let sender = self.senders.get_mut(&connection);
         let status = RelayMessage::ReceiptStatus(ReceiptStatus {
             time_ms: clock_offset.convert_time(now),
@@ -266,7 +266,7 @@ impl RecorderFeed {
     }
 
     fn send_batches(&mut self) {
-        let Some(clock_offset) = self.clock.offset else { return };
+        let Some(clock_offset) = self.clock.time.offset else { return };
         for link in self.links.values_mut() {
             let Some(connection) = link.connection else { continue };
             let [unstored_index, unsent_index] = [link.stored_number, link.sent_number]
@@ -307,7 +307,7 @@ mod tests {
         Vec::from_iter(frames.iter().map(|&(span, offset_ms)| {
             feed.runs.push_frame(span, &[1]);
             feed.seal_batch(now, Revision::default(), std::iter::empty());
-            feed.clock.offset = Some(ClockOffset(offset_ms));
+            feed.clock.time.offset = Some(ClockOffset(offset_ms));
             feed.send_batches();
             let Some(TransportCommand::Send { message, .. }) = feed.poll_transport() else {
                 panic!("expected a message");

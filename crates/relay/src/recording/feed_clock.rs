@@ -5,19 +5,17 @@ use std::time::Duration;
 
 use quayvox_protocol::recording::{ClockOffset, ClockReply, MAX_SKEW_MS};
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::time_estimator::TimeEstimator;
 use quayvox_routing::NodeId;
 
 /// A smaller difference would only move frames in time.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
-/// Another recorder replaces a source that has been silent for this long.
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct FeedClock {
-    /// `None` until control nodes have confirmed a time, or the clocks of two hosts agree.
-    pub offset: Option<ClockOffset>,
-    /// The recorder whose confirmed time is followed, and the time of its last reply.
-    source: Option<(NodeId, LocalTime)>,
+    /// It has no offset until control nodes have confirmed a time, or the clocks of two hosts agree.
+    pub time: TimeEstimator<NodeId>,
+    is_confirmed: bool,
     /// The wall clocks of the relay and of its recorders.
     pub host_offsets: BTreeMap<NodeId, ClockOffset>,
 }
@@ -25,27 +23,20 @@ pub(super) struct FeedClock {
 impl FeedClock {
     pub fn handle_reply(&mut self, now: LocalTime, recorder: NodeId, reply: ClockReply) {
         let sent_at = LocalTime::from_micros(reply.requested_at_micros);
-        let Some((sample, error)) = ClockOffset::from_round_trip(sent_at, now, reply.time_ms)
+        let Some((offset, error)) = ClockOffset::from_round_trip(sent_at, now, reply.time_ms)
         else {
             return;
         };
-        let is_trusted = if reply.is_unconfirmed {
-            self.host_offsets.insert(recorder, sample);
-            let offsets = self.host_offsets.values();
-            self.source.is_none()
-                && offsets.filter(|offset| offset.0.abs_diff(sample.0) <= MAX_SKEW_MS).count() > 1
-        } else {
-            self.source
-                .take_if(|(node, heard_at)| *node == recorder || now > *heard_at + SOURCE_TIMEOUT);
-            self.source.get_or_insert((recorder, now)).0 == recorder
-        };
-        let tolerance_ms = match reply.is_unconfirmed {
-            true => MAX_SKEW_MS,
-            false => (error + CLOCK_TOLERANCE).as_millis() as u64,
-        };
-        if is_trusted && self.offset.is_none_or(|offset| offset.0.abs_diff(sample.0) > tolerance_ms)
-        {
-            self.offset = Some(sample);
+        if !reply.is_unconfirmed {
+            self.is_confirmed = true;
+            self.time.record_round_trip(now, recorder, (offset, error));
+            self.time.update_estimate(now, CLOCK_TOLERANCE);
+        } else if !self.is_confirmed {
+            self.host_offsets.insert(recorder, offset);
+            let agrees = |other: &ClockOffset| other.0.abs_diff(offset.0) <= MAX_SKEW_MS;
+            if self.host_offsets.values().filter(|other| agrees(other)).count() > 1 {
+                self.time.offset = self.time.offset.filter(agrees).or(Some(offset));
+            }
         }
     }
 }
@@ -60,7 +51,7 @@ mod tests {
         clock.host_offsets.insert(NodeId(0), ClockOffset(relay_error_ms));
         let mut now = LocalTime::MIN_START;
         for &(recorder, error_ms, is_confirmed) in replies {
-            now += SOURCE_TIMEOUT * 2;
+            now += Duration::from_secs(10);
             let reply = ClockReply {
                 requested_at_micros: now.as_micros(),
                 time_ms: ClockOffset(error_ms).convert_time(now),
@@ -68,7 +59,7 @@ mod tests {
             };
             clock.handle_reply(now, NodeId(recorder), reply);
         }
-        clock.offset.map(|offset| offset.0)
+        clock.time.offset.map(|offset| offset.0)
     }
 
     #[test]

@@ -7,6 +7,7 @@ use quayvox_harness::history::{RecordingRecord, StoredBurst};
 use quayvox_harness::time::Interval;
 use quayvox_protocol::diskless::Diskless;
 use quayvox_protocol::recording::Evidence;
+use quayvox_protocol::transport::ConnectionId;
 use quayvox_recorder::{Job, JobResult, Recorder, StoreHealth};
 use quayvox_routing::{Role, UserId};
 
@@ -46,7 +47,7 @@ impl Program for RecorderProgram {
         let recorder = &mut self.machine.0;
         if !std::mem::replace(&mut self.has_wall_clock, true) {
             let local_time = shell.clock.to_local(now);
-            recorder.confirm_time(local_time, local_time, now.0 as i64 / 1000);
+            recorder.confirm_time(ConnectionId(0), local_time, local_time, now.0 as i64 / 1000);
         }
         while let Some(Job::Write { evidence, .. }) = recorder.poll_job() {
             environment.evidence.append_records(evidence);

@@ -90,7 +90,7 @@ fn draws_every_action_before_recovery_phase() {
         .inspect(|event| assert!(event.at_s < 8.0 || event.action.get_name() == "move_users"))
         .map(|event| event.action.get_name())
         .collect();
-    assert_eq!(names.len(), 27, "{names:?}");
+    assert_eq!(names.len(), 28, "{names:?}");
 }
 
 #[test]

@@ -241,6 +241,10 @@ impl Scenario {
                 section.check_range("speech_s", speech_s, 0.0..=45.0)?;
                 (Some(site), Some(for_s))
             }
+            SizeSite { site, count } => {
+                section.check_range("count", count as usize, 1..=self.cluster.relays_per_site)?;
+                (Some(site), None)
+            }
             ApplyBatch { count } => {
                 let offline_count = self.population.enrolled_users - self.population.online_users;
                 let requirement = format!("in 1..={offline_count}, the number of offline users");

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quayvox_routing::operation::SizeSite;
 use quayvox_routing::{Change, Operation};
 
 use super::roster::OfflineStatus;
@@ -20,45 +21,60 @@ pub(super) enum PendingOperation {
     Mute { user_index: usize, until: HarnessTime },
     Unmute { user_index: usize },
     SetOfflineMember { user_index: usize, channel_index: usize, is_member: bool },
+    SizeSite { site: usize, count: u32 },
 }
 
 impl PendingOperation {
-    /// Returns the operation in the forms of the API and of the history.
-    fn to_operation(self, population: &Population) -> (Operation, OperationRecord) {
-        let spec = &population.users[self.get_user_index()];
-        let (user, name) = (spec.id, &spec.name);
+    /// Returns the operation in the forms of the API and, if it changes a route, of the history.
+    fn to_operation(self, population: &Population) -> (Operation, Option<OperationRecord>) {
+        let get_user = |index: usize| (population.users[index].id, &population.users[index].name);
         match self {
-            Self::Move { member: Member { can_speak, .. }, from, to } => {
+            Self::Move { member: Member { user_index, can_speak, .. }, from, to } => {
+                let (user, name) = get_user(user_index);
                 let (from, to) = (&population.channels[from], &population.channels[to]);
                 (
                     Operation::move_user(name, &from.name, &to.name),
-                    OperationRecord::Move { user, from: from.id, to: to.id, can_speak },
+                    Some(OperationRecord::Move { user, from: from.id, to: to.id, can_speak }),
                 )
             }
-            Self::SetOfflineMember { channel_index, is_member, .. } => {
+            Self::SetOfflineMember { user_index, channel_index, is_member } => {
+                let (user, name) = get_user(user_index);
                 let channel = &population.channels[channel_index];
                 let operation = if is_member {
                     Operation::join_channel(name, &channel.name, false)
                 } else {
                     Operation::leave_channel(name, &channel.name)
                 };
-                (operation, OperationRecord::SetMember { user, channel: channel.id, is_member })
+                (
+                    operation,
+                    Some(OperationRecord::SetMember { user, channel: channel.id, is_member }),
+                )
             }
-            Self::Mute { .. } => {
-                (Operation::mute_user(name), OperationRecord::SetMuted { user, muted: true })
+            Self::Mute { user_index, .. } => {
+                let (user, name) = get_user(user_index);
+                (Operation::mute_user(name), Some(OperationRecord::SetMuted { user, muted: true }))
             }
-            Self::Unmute { .. } => {
-                (Operation::unmute_user(name), OperationRecord::SetMuted { user, muted: false })
+            Self::Unmute { user_index } => {
+                let (user, name) = get_user(user_index);
+                (
+                    Operation::unmute_user(name),
+                    Some(OperationRecord::SetMuted { user, muted: false }),
+                )
+            }
+            Self::SizeSite { site, count } => {
+                let site = population.site_names[site].clone();
+                (SizeSite { site, relay_count: count }.into(), None)
             }
         }
     }
 
-    fn get_user_index(self) -> usize {
+    fn get_site(self, population: &Population) -> usize {
         match self {
-            Self::Move { member, .. } => member.user_index,
-            Self::Mute { user_index, .. }
+            Self::Move { member: Member { user_index, .. }, .. }
+            | Self::Mute { user_index, .. }
             | Self::Unmute { user_index }
-            | Self::SetOfflineMember { user_index, .. } => user_index,
+            | Self::SetOfflineMember { user_index, .. } => population.users[user_index].site,
+            Self::SizeSite { site, .. } => site,
         }
     }
 }
@@ -72,7 +88,7 @@ impl ScenarioScheduler {
             idempotency_key: format!("load-{}-{}-{change_index}", run_id.0, run_id.1),
             operations: operations
                 .iter()
-                .map(|pending| pending.to_operation(population).1)
+                .filter_map(|pending| pending.to_operation(population).1)
                 .collect(),
             requested_at: self.polled_at,
             attempt_count: 0,
@@ -92,7 +108,7 @@ impl ScenarioScheduler {
         self.actions.push_back(Action::SubmitChange(ChangeRequest {
             change_index,
             idempotency_key: record.idempotency_key.clone(),
-            site: population.users[pending[0].get_user_index()].site,
+            site: pending[0].get_site(population),
             change: Change { operations },
         }));
     }
@@ -118,16 +134,21 @@ impl ScenarioScheduler {
     pub(super) fn complete_change(&mut self, now: HarnessTime, change_index: usize) {
         let is_applied = self.history.changes[change_index].get_acknowledgement().is_some();
         for operation in self.pending_changes.remove(&change_index).unwrap_or_default() {
-            let user_index = operation.get_user_index();
-            if let PendingOperation::SetOfflineMember { is_member, .. } = operation {
-                self.roster.offline_users[user_index - self.roster.users.len()] =
-                    if is_member == is_applied {
-                        OfflineStatus::Member
-                    } else {
-                        OfflineStatus::Unassigned
-                    };
-                continue;
-            }
+            let user_index = match operation {
+                PendingOperation::Move { member, .. } => member.user_index,
+                PendingOperation::Mute { user_index, .. }
+                | PendingOperation::Unmute { user_index } => user_index,
+                PendingOperation::SizeSite { .. } => continue,
+                PendingOperation::SetOfflineMember { user_index, is_member, .. } => {
+                    self.roster.offline_users[user_index - self.roster.users.len()] =
+                        if is_member == is_applied {
+                            OfflineStatus::Member
+                        } else {
+                            OfflineStatus::Unassigned
+                        };
+                    continue;
+                }
+            };
             let user = &mut self.roster.users[user_index];
             if is_applied {
                 user.ready_at = user.ready_at.max(now + REACTION_TIME);
@@ -140,7 +161,10 @@ impl ScenarioScheduler {
                         self.cancel_burst(now, user_index);
                     }
                 }
-                (PendingOperation::SetOfflineMember { .. }, _) => {}
+                (
+                    PendingOperation::SetOfflineMember { .. } | PendingOperation::SizeSite { .. },
+                    _,
+                ) => {}
                 (PendingOperation::Move { .. }, false) => user.has_pending_move = false,
                 (PendingOperation::Mute { until, .. }, true) => {
                     user.muted_until = Some(until.max(now));

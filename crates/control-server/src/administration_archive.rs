@@ -8,16 +8,16 @@ use quayvox_control::{AdministrationLog, Command, Request, hash_token};
 
 use crate::analysis::audit_format::escape_formula;
 use crate::analysis::to_timestamp;
-use crate::audit_archive::write_compressed_file;
+use crate::compressed_file::write_compressed_file;
 
 const RECORDS_PER_FILE: u64 = 1000;
 /// A record is archived once this many follow it.
 const ARCHIVAL_THRESHOLD: u64 = AdministrationLog::MAX_RECORD_COUNT as u64 / 2;
-/// The rest of the log is for the requests that [`has_room`] never refuses.
+/// The rest of the log is for the requests that [`has_capacity_for`] never refuses.
 const MAX_UNARCHIVED_COUNT: u64 = ARCHIVAL_THRESHOLD * 3 / 2;
 
 /// Returns false for a request that can wait, if the log will soon drop records that are not archived.
-pub fn has_room(log: &AdministrationLog, archived_count: u64, request: &Request) -> bool {
+pub fn has_capacity_for(log: &AdministrationLog, archived_count: u64, request: &Request) -> bool {
     let can_wait = match &request.command {
         Some(Command::Schedule(_) | Command::KeepScheduled(_) | Command::LogAdministration(_)) => {
             true
@@ -91,7 +91,7 @@ fn each_record_is_archived_once_or_requests_wait() {
     for index in 0..80_000 {
         let summary = format!("note {index}");
         let request = Request::new(summary.clone(), Command::LogAdministration(summary));
-        if !has_room(&state.administration_log, archived_count, &request) {
+        if !has_capacity_for(&state.administration_log, archived_count, &request) {
             let mut restarted = AdministrationArchive::default();
             restarted.set_log(state.administration_log.clone());
             restarted.write_due_records(directory.path()).unwrap();

@@ -1,106 +1,27 @@
 //! Copies audit records to files in `data_dir`, long before the replicated state drops them.
 
 use std::collections::HashSet;
-use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use flate2::Compression;
-use flate2::write::GzEncoder;
-use quayvox_control::{
-    AuditLog, AuditRecord, AuditSegment, Command, MAX_AUDIT_SIZE, Request, ScheduledRun, State,
-};
-use quayvox_node::files::{get_parent_directory, write_private_file};
+use quayvox_control::{AuditLog, AuditRecord, AuditSegment};
 use quayvox_routing::Revision;
 
 use crate::Server;
-use crate::administration_archive::{self, AdministrationArchive};
+use crate::administration_archive::AdministrationArchive;
 use crate::analysis::audit_format::{describe_record, write_csv};
+use crate::archive_status::{ARCHIVAL_THRESHOLD, ArchiveStatus};
 use crate::archive_verification::set_damaged_files_aside;
+use crate::compressed_file::write_compressed_file;
 use crate::handle::Input;
 use crate::route_archive::write_due_copy;
 
-pub const OVERDUE_MESSAGE: &str = "the control node cannot write to data_dir/audit-archive, and further \
-                                   changes would lose audit records; free some space";
 const DIRECTORY_NAME: &str = "audit-archive";
 const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// In bytes. A segment is archived once it precedes this much of the log.
-const ARCHIVAL_THRESHOLD: usize = MAX_AUDIT_SIZE / 2;
-/// In bytes. A larger change could drop records before the archive is seen to be overdue.
-const MAX_CHANGE_SIZE_WHILE_FAILING: usize = 1 << 20;
-/// An audit record holds a change and its inverse, in which each move is two operations.
-const RECORD_SIZE_FACTOR: usize = 4;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum ArchiveStatus {
-    #[default]
-    Healthy,
-    Failing,
-    /// Further changes would soon drop records that are not archived, so the node refuses them.
-    Overdue,
-}
-
-impl ArchiveStatus {
-    /// Refuses only new routing changes: schedules must run, and operators must sign in.
-    pub fn allows_request(self, request: &Request) -> bool {
-        match (self, &request.command) {
-            (Self::Failing, Some(Command::Change(change))) => {
-                change.change.len() <= MAX_CHANGE_SIZE_WHILE_FAILING
-            }
-            (Self::Overdue, Some(Command::Change(_) | Command::Schedule(_))) => false,
-            _ => true,
-        }
-    }
-}
-
-/// The segments that the log has dropped, perhaps between two polls of the archive. Clones share it.
-#[derive(Clone, Default)]
-pub struct SegmentQueue(Arc<Mutex<Vec<Arc<AuditSegment>>>>);
-
-impl SegmentQueue {
-    pub fn push_segment(&self, segment: Arc<AuditSegment>) {
-        self.0.lock().expect("no panic while locked").push(segment);
-    }
-
-    fn take_segments(&self) -> Vec<Arc<AuditSegment>> {
-        std::mem::take(&mut self.0.lock().expect("no panic while locked"))
-    }
-}
-
-/// The revision, and the index in the administration log, up to which the archive holds every record.
-#[derive(Default)]
-pub struct ArchiveProgress(Mutex<Revision>, AtomicU64);
-
-impl ArchiveProgress {
-    /// Returns false for a request whose record could displace records that are not archived.
-    /// Scheduled runs follow each other faster than the archive's status is updated.
-    pub fn has_room(&self, state: &State, request: &Request) -> bool {
-        let archived_count = self.1.load(Ordering::Relaxed);
-        if !administration_archive::has_room(&state.administration_log, archived_count, request) {
-            return false;
-        }
-        let Some(Command::RunScheduled(ScheduledRun { change: Some(change), .. })) =
-            &request.command
-        else {
-            return true;
-        };
-        let record_size =
-            (RECORD_SIZE_FACTOR * change.change.len()).min(MAX_AUDIT_SIZE - ARCHIVAL_THRESHOLD);
-        let displaced = state.audit.iter_segments_beyond(MAX_AUDIT_SIZE - record_size).last();
-        let archived = *self.0.lock().expect("no panic while locked");
-        displaced.is_none_or(|segment| segment.get_last_revision() <= archived)
-    }
-
-    fn record_success(&self, audit: &AuditLog) {
-        let last = audit.iter_segments_beyond(ARCHIVAL_THRESHOLD).last();
-        *self.0.lock().expect("no panic while locked") =
-            last.map(|segment| segment.get_last_revision()).unwrap_or_default();
-    }
-}
 
 pub fn archive_old_records(server: Arc<Server>) {
     let mut archive = Archive::new(server.data_directory.join(DIRECTORY_NAME), ARCHIVAL_THRESHOLD);
@@ -125,7 +46,11 @@ pub fn archive_old_records(server: Arc<Server>) {
             tracing::error!("cannot write to data_dir/route-archive: {error:#}");
         }
         let archived_count = archive.administration.get_archived_count();
-        server.control.archive_progress.1.store(archived_count, Ordering::Relaxed);
+        server
+            .control
+            .archive_progress
+            .administration_count
+            .store(archived_count, Ordering::Relaxed);
         if status == ArchiveStatus::Healthy {
             server.control.archive_progress.record_success(&audit);
         }
@@ -232,16 +157,12 @@ fn write_records(
     write_compressed_file(&path, &csv)
 }
 
-pub fn write_compressed_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
-    let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
-    encoder.write_all(content)?;
-    std::fs::create_dir_all(get_parent_directory(path))?;
-    Ok(write_private_file(path, &encoder.finish()?)?)
-}
-
 #[cfg(test)]
 mod tests {
+    use quayvox_control::{Command, MAX_AUDIT_SIZE, Request, ScheduledRun, State};
+
     use super::*;
+    use crate::archive_status::ArchiveProgress;
 
     fn add_users(state: &mut State, indexes: std::ops::Range<usize>) {
         for index in indexes {
@@ -304,7 +225,7 @@ mod tests {
             state.apply_request(&Request::new(&id, Command::Schedule(schedule))).unwrap();
             let run = ScheduledRun { id, change: Some(change.clone()), ..Default::default() };
             let request = Request::new(format!("run {index}"), Command::RunScheduled(run));
-            if !progress.has_room(&state, &request) {
+            if !progress.has_capacity_for(&state, &request) {
                 return Some(request);
             }
             state.apply_request(&request).unwrap();
@@ -313,7 +234,7 @@ mod tests {
         assert_eq!(state.audit.iter().next().unwrap().key, "user");
         assert!(state.audit.get_size() > MAX_AUDIT_SIZE * 9 / 10);
         progress.record_success(&state.audit);
-        assert!(progress.has_room(&state, &refused.unwrap()));
+        assert!(progress.has_capacity_for(&state, &refused.unwrap()));
     }
 
     #[test]

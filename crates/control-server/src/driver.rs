@@ -17,7 +17,7 @@ use quayvox_protocol::distribution::{RelayReport, RelayToControl};
 use quayvox_routing::{NodeId, Role, Snapshot};
 use tokio::sync::oneshot;
 
-use crate::audit_archive::ArchiveStatus;
+use crate::archive_status::ArchiveStatus;
 use crate::handle::{ControlHandle, Input};
 use crate::soft_state::SoftStateThread;
 use crate::state::NodeState;

@@ -15,7 +15,7 @@ use quayvox_protocol::access::AlertId;
 use quayvox_routing::{NodeId, Revision, UserId};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 
-use crate::audit_archive::{ArchiveProgress, ArchiveStatus, OVERDUE_MESSAGE};
+use crate::archive_status::{ArchiveProgress, ArchiveStatus, OVERDUE_MESSAGE};
 use crate::http::{HttpError, HttpResult};
 use crate::soft_state::sightings::Sighting;
 use crate::state::NodeState;
@@ -117,8 +117,8 @@ impl ControlHandle {
             return Err(HttpError::new(ErrorCode::TooLarge, message));
         }
         let state = self.get_state();
-        let has_room = self.archive_progress.has_room(&state, &request);
-        let is_allowed = has_room && state.archive_status.allows_request(&request);
+        let has_capacity_for = self.archive_progress.has_capacity_for(&state, &request);
+        let is_allowed = has_capacity_for && state.archive_status.allows_request(&request);
         drop(state);
         if !is_allowed {
             self.outcome_counts.refused.fetch_add(1, Ordering::Relaxed);

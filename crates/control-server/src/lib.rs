@@ -2,8 +2,10 @@
 //! copies of its state; a Tokio runtime serves the HTTPS API from those copies.
 
 mod administration_archive;
+mod alerts;
 mod analysis;
 mod announcements;
+mod archive_status;
 mod archive_verification;
 mod audit_archive;
 mod audit_indexer;
@@ -14,6 +16,7 @@ mod bridges;
 mod check_requests;
 mod checkpoints;
 mod cluster_clock;
+mod compressed_file;
 mod driver;
 mod evacuations;
 #[cfg(test)]
@@ -46,6 +49,7 @@ mod site_sizing;
 mod snapshot_cache;
 mod soft_state;
 mod state;
+mod status;
 mod webhooks;
 
 use std::net::SocketAddr;

@@ -6,7 +6,7 @@ use quayvox_node::monitoring::{Metric, Monitor, build_transport_metrics};
 use quayvox_node::process::read_available_space;
 
 use crate::Server;
-use crate::audit_archive::ArchiveStatus;
+use crate::archive_status::ArchiveStatus;
 use crate::state::NodeState;
 
 impl Monitor for Server {

@@ -13,7 +13,7 @@ use quayvox_evidence::{Interval, merge_intervals, subtract_intervals};
 use quayvox_node::files::write_private_file;
 use quayvox_routing::Revision;
 
-use crate::audit_archive::write_compressed_file;
+use crate::compressed_file::write_compressed_file;
 use crate::recordings::route_history::find_dated_revision;
 use crate::state::NodeState;
 

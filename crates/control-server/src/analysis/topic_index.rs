@@ -10,7 +10,6 @@ use quayvox_routing::{Change, EntityKind, NameKey, Operation, Revision};
 
 use super::holders::get_released_name;
 use super::segment_cache::SegmentCache;
-use crate::state::NodeState;
 
 /// Something that a segment can contain.
 #[derive(Hash)]
@@ -102,22 +101,6 @@ fn visit_topics(record: &AuditRecord, mut visit: impl FnMut(Topic)) {
                 .map(Topic::from_user)
                 .for_each(visit)
         }
-    }
-}
-
-impl NodeState {
-    /// Returns whether the audit log has a record of each version after `revision`.
-    pub fn has_all_records_after(&self, revision: Revision) -> bool {
-        let segments = self.audit.get_segments().iter();
-        let sealed_counts =
-            segments.filter(|segment| segment.get_last_revision() > revision).map(|segment| {
-                segment.get_last_revision().version.0
-                    - segment.get_base_revision().max(revision).version.0
-            });
-        let tail =
-            self.audit.iter_selected(|_| false).filter(|later| later.get_revision() > revision);
-        revision.version.0 + sealed_counts.sum::<u64>() + tail.count() as u64
-            == self.snapshot.revision.version.0
     }
 }
 

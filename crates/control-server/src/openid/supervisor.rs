@@ -1,78 +1,24 @@
 //! Records each session from the provider, and asks the provider whether it may continue. Only the
 //! provider's refusal ends one: a failed check changes nothing.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quayvox_api::generate_key;
-use quayvox_api::types::{Problem, ProblemKind};
-use quayvox_control::{Account, Command, ProviderSession, Request};
+use quayvox_control::{Command, ProviderSession, Request};
 
 use super::ProviderError;
+use super::findings::{Findings, ProviderSessions};
 use super::groups::map_groups;
 use super::session::{decrypt_grant, encrypt_grant, format_identity};
 use crate::Server;
-use crate::http::{HttpResult, VerifySessionError, check_session};
+use crate::http::{HttpResult, check_session};
 use crate::state::NodeState;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The time in which a previous leader passes on a refresh token that it has just received.
 const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 const ACTOR: &str = "identity provider";
-
-/// What this node knows of a session beyond the replicated state.
-#[derive(Default)]
-struct Findings {
-    /// Rights that are newer than the stored account's.
-    unrecorded_account: Option<Account>,
-    /// Why the session must end.
-    denial: Option<String>,
-    /// Why the last check had no result.
-    failure: Option<String>,
-}
-
-/// The supervised sessions, by id. Clones share them.
-#[derive(Clone, Default)]
-pub struct ProviderSessions(Arc<Mutex<BTreeMap<String, Findings>>>);
-
-impl ProviderSessions {
-    fn lock_findings(&self) -> MutexGuard<'_, BTreeMap<String, Findings>> {
-        self.0.lock().expect("no panic while locked")
-    }
-
-    /// Returns the newest known rights of the session of `token_record`.
-    pub fn resolve_account(
-        &self,
-        state: &quayvox_control::State,
-        token_record: &ProviderSession,
-    ) -> Result<Account, VerifySessionError> {
-        let id = &token_record.session.id;
-        match self.lock_findings().get(id) {
-            Some(Findings { denial: Some(_), .. }) => return Err(VerifySessionError::Ended),
-            Some(Findings { unrecorded_account: Some(account), .. }) => {
-                return Ok(state.principals.merge_provider_account(account));
-            }
-            _ => {}
-        }
-        let stored = state.find_provider_session(id).map(|record| record.account);
-        Ok(stored.unwrap_or_else(|| state.principals.merge_provider_account(&token_record.account)))
-    }
-
-    pub fn is_denied(&self, id: &str) -> bool {
-        self.lock_findings().get(id).is_some_and(|findings| findings.denial.is_some())
-    }
-
-    pub fn find_problem(&self) -> Option<Problem> {
-        let findings = self.lock_findings();
-        let cause = findings.values().find_map(|findings| findings.failure.as_ref())?;
-        let message = format!(
-            "Sessions cannot be checked with the identity provider, so they continue, even for \
-             someone who is disabled there: {cause}."
-        );
-        Some(Problem::new(ProblemKind::IdentityProviderFailing, "cluster", message))
-    }
-}
 
 /// Includes the sessions whose tokens this node never sees.
 pub async fn supervise_recorded_sessions(server: Arc<Server>) {

@@ -4,7 +4,6 @@
 use quayvox_api::types::TimelineQuery;
 use quayvox_routing::{ChannelId, Revision};
 
-use super::route_history::RouteHistory;
 use crate::http::{HttpError, HttpResult};
 
 /// A channel's id in the lineage of a revision, and from that revision on.
@@ -35,17 +34,4 @@ fn parse_dated_id(text: &str) -> Option<DatedId> {
 /// Returns the entry of `ids`, which is not empty, that applies at `revision`.
 pub fn select_dated_id(ids: &[DatedId], revision: Revision) -> DatedId {
     *ids.iter().rfind(|(start, _)| *start <= revision).unwrap_or(&ids[0])
-}
-
-/// Returns the `channel_id` that selects the channels of consecutive `histories`.
-pub fn format_channel_id<'a>(histories: impl IntoIterator<Item = &'a RouteHistory>) -> String {
-    let epochs = histories.into_iter().flat_map(|history| &history.epochs);
-    let mut ids = Vec::from_iter(
-        epochs.filter_map(|epoch| Some((epoch.snapshot.revision, epoch.channel.as_ref()?.id))),
-    );
-    ids.dedup_by_key(|(revision, id)| (revision.lineage, *id));
-    let parts = ids
-        .iter()
-        .map(|(revision, id)| format!("{}.{}.{}", revision.lineage.0, revision.version.0, id.0));
-    Vec::from_iter(parts).join("-")
 }

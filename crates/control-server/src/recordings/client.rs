@@ -81,7 +81,7 @@ impl RecorderClient {
         let interval = query.from_ms..query.until_ms;
         query.from_ms -= PRESENCE_CHECKPOINT_INTERVAL_MS.max(MAX_SPAN_MS) + 1000;
         query.until_ms += MAX_SPAN_MS;
-        let mut answers = self.ask_recorders(topology, &query, timeout).await?;
+        let mut answers = self.query_recorders(topology, &query, timeout).await?;
         let mut read = query.from_ms..query.until_ms;
         for length_ms in EXTENSION_MINUTES.map(|minutes| minutes * 60_000) {
             let mut bursts = block_in_place(|| assemble_bursts(&answers.evidence));
@@ -115,7 +115,7 @@ impl RecorderClient {
                     ..Query::default()
                 };
                 let Answers { evidence, mut warnings, has_damage, .. } =
-                    self.ask_recorders(topology, &query, timeout).await?;
+                    self.query_recorders(topology, &query, timeout).await?;
                 answers.evidence.runs.extend(evidence.runs);
                 answers.evidence.receipts.extend(evidence.receipts);
                 warnings.retain(|warning| !answers.warnings.contains(warning));
@@ -127,7 +127,7 @@ impl RecorderClient {
         Ok(answers)
     }
 
-    async fn ask_recorders(
+    async fn query_recorders(
         &self,
         topology: &Topology,
         query: &Query,

@@ -191,14 +191,14 @@ impl PairEvidence {
     fn describe_absence(&self, state: &NodeState) -> String {
         let talker = &self.users[0];
         let channels = self.window.channels.values();
-        let (kept, unkept): (Vec<_>, Vec<_>) = channels.partition(|channel| {
+        let (evidenced, unevidenced): (Vec<_>, Vec<_>) = channels.partition(|channel| {
             let patched =
                 channel.patches.iter().filter_map(|link| self.snapshot.channels.get(&link.channel));
             patched
                 .chain([*channel])
                 .any(|reached| EvidenceLevel::from_channel(reached) > EvidenceLevel::Nothing)
         });
-        if !kept.iter().any(|channel| self.window.heard_channels.contains(&channel.id)) {
+        if !evidenced.iter().any(|channel| self.window.heard_channels.contains(&channel.id)) {
             return "There is no receipt: only safety-critical and recorded channels have them."
                 .into();
         }
@@ -217,9 +217,10 @@ impl PairEvidence {
         }
         let mut sentence =
             format!("There is no receipt, and no stored burst of {name} within {WINDOW_S} s.");
-        let unkept = unkept.iter().filter(|channel| channel.get_speak_right(talker.id).is_some());
+        let unevidenced =
+            unevidenced.iter().filter(|channel| channel.get_speak_right(talker.id).is_some());
         let names = Vec::from_iter(
-            unkept.map(|channel| if channel.id.is_call() { "a call" } else { &*channel.name }),
+            unevidenced.map(|channel| if channel.id.is_call() { "a call" } else { &*channel.name }),
         );
         if !names.is_empty() {
             sentence += &format!(

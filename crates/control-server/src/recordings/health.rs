@@ -1,17 +1,9 @@
 //! The recorders' part of the cluster's status.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use arc_swap::ArcSwap;
 use quayvox_api::types::{Problem, ProblemKind};
-use quayvox_protocol::recording::RecorderHealth;
 use quayvox_routing::{NodeId, Role};
 
 use crate::state::NodeState;
-
-/// The last report of each reachable recorder. Clones share it.
-pub type RecorderReports = Arc<ArcSwap<BTreeMap<NodeId, RecorderHealth>>>;
 
 /// Returns each problem of `node`, as the predicate of a sentence; none unless it is a recorder.
 pub fn collect_recorder_problems(state: &NodeState, node: NodeId) -> Vec<(ProblemKind, String)> {

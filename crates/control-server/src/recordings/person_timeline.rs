@@ -8,8 +8,10 @@ use quayvox_api::types::{Timeline, TimelineEvent, TimelineEventKind as Kind};
 use quayvox_evidence::{Interval, intersect_intervals, merge_intervals};
 use quayvox_routing::{ChannelId, EntityKind, NameResolver, Snapshot, User, UserId};
 
-use super::channel_selector::{DatedId, format_channel_id};
-use super::route_history::{Transition, find_dated_revision, has_undated_end, iter_transitions};
+use super::channel_selector::DatedId;
+use super::route_history::{
+    Transition, find_dated_revision, format_channel_id, has_undated_end, iter_transitions,
+};
 use super::timeline::{Incident, create_event, describe_emergency};
 use crate::analysis::to_timestamp;
 use crate::http::{HttpError, HttpResult};
@@ -190,8 +192,7 @@ impl PersonHistory {
             }
         });
         let name = format!("emergency of {}", history.records.last()?.name).into();
-        let alerts =
-            crate::routes::alerts::collect_alerts(state, Some(to_timestamp(interval.start)));
+        let alerts = crate::alerts::collect_alerts(state, Some(to_timestamp(interval.start)));
         if alerts
             .iter()
             .any(|alert| alert.user == id && alert.raised_at.as_millisecond() < interval.end)
@@ -247,8 +248,7 @@ impl PersonHistory {
         mut warnings: Vec<String>,
     ) -> Timeline {
         let (mut events, mut damaged) = (self.changes.clone(), false);
-        let alerts =
-            crate::routes::alerts::collect_alerts(state, Some(to_timestamp(self.interval.start)));
+        let alerts = crate::alerts::collect_alerts(state, Some(to_timestamp(self.interval.start)));
         for alert in alerts.iter().filter(|alert| alert.user == self.get_user().id) {
             let format_time = |time_ms| super::narrator::format_time(time_ms, utc_offset);
             let (times, text) = describe_emergency(alert, format_time);

@@ -525,3 +525,16 @@ impl RouteHistory {
         self.iter_epochs().flat_map(|epoch| &epoch.channel)
     }
 }
+
+/// Returns the `channel_id` that selects the channels of consecutive `histories`.
+pub fn format_channel_id<'a>(histories: impl IntoIterator<Item = &'a RouteHistory>) -> String {
+    let epochs = histories.into_iter().flat_map(|history| &history.epochs);
+    let mut ids = Vec::from_iter(
+        epochs.filter_map(|epoch| Some((epoch.snapshot.revision, epoch.channel.as_ref()?.id))),
+    );
+    ids.dedup_by_key(|(revision, id)| (revision.lineage, *id));
+    let parts = ids
+        .iter()
+        .map(|(revision, id)| format!("{}.{}.{}", revision.lineage.0, revision.version.0, id.0));
+    Vec::from_iter(parts).join("-")
+}

@@ -130,7 +130,7 @@ impl RouteWindow {
     pub fn build_query(&self, state: &NodeState, users: [UserId; 2]) -> Query {
         let [from, until]: [Timestamp; 2] =
             [self.interval.start, self.interval.end].map(to_timestamp);
-        let alerts = crate::routes::alerts::collect_alerts(state, Some(from - VOICE_RETENTION));
+        let alerts = crate::alerts::collect_alerts(state, Some(from - VOICE_RETENTION));
         let senders = alerts.iter().filter(|alert| alert.raised_at < until).map(|alert| alert.user);
         let channels = senders
             .chain(users)

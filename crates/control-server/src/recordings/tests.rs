@@ -8,8 +8,8 @@ use quayvox_routing::{Change, Operation, Revision, Role};
 use serde_json::{Value, json};
 
 use super::Answers;
-use super::channel_selector::{ChannelSelector, format_channel_id};
-use super::route_history::RouteHistory;
+use super::channel_selector::ChannelSelector;
+use super::route_history::{RouteHistory, format_channel_id};
 use super::timeline::Incident;
 use crate::analysis::audit_filter::AuditFilter;
 use crate::analysis::audit_reader::{AuditCache, AuditReader};

@@ -10,9 +10,10 @@ use quayvox_protocol::recording::{AlarmRecord, EvidenceLevel, FRAME_MS, Query, S
 use quayvox_routing::{ChannelId, EntityKind, Role, Route, UserId, fold_name};
 
 use super::Answers;
-use super::channel_selector::format_channel_id;
 use super::narrator::{Narrator, collect_site_relays, get_route};
-use super::route_history::{Epoch, RelayEpoch, RouteHistory, find_dated_revision};
+use super::route_history::{
+    Epoch, RelayEpoch, RouteHistory, find_dated_revision, format_channel_id,
+};
 use crate::analysis::audit_format::describe_record;
 use crate::analysis::to_timestamp;
 use crate::state::NodeState;
@@ -543,7 +544,7 @@ impl Incident {
             }
         }
         let since = Some(to_timestamp(self.interval.start));
-        for alert in crate::routes::alerts::collect_alerts(&self.state, since) {
+        for alert in crate::alerts::collect_alerts(&self.state, since) {
             let (times, text) = describe_emergency(&alert, |time_ms| narrator.format_time(time_ms));
             let raised_at_ms = times.start;
             let mut sender = alert.user;

@@ -3,79 +3,23 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use jiff::Timestamp;
 use quayvox_api::types::*;
 use quayvox_control::AlertRecord;
 use quayvox_protocol::access::AlertId;
 use quayvox_routing::UserId;
 
 use super::prelude::*;
+use crate::alerts::{collect_alerts, describe_records};
 use crate::handle::Input;
 
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1200);
 const MAX_GROUP_SIZE: usize = 25_000;
-const DEFAULT_LIST_WINDOW: Duration = Duration::from_mins(10);
-/// Exceeds the time after which a restarted relay adds its downtime to an alert's age.
-const CORRECTION_WINDOW_MS: i64 = 30_000;
 
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_alerts))
         .routes(routes!(acknowledge_alert))
         .routes(routes!(list_escalation_timeouts))
-}
-
-pub(super) fn collect_records(state: &NodeState, since: Option<Timestamp>) -> Vec<&AlertRecord> {
-    let since = since.unwrap_or_else(|| state.clock.get_time() - DEFAULT_LIST_WINDOW);
-    state.unlogged_alerts.collect_records(&state.alerts, since.as_millisecond())
-}
-
-/// Returns the alerts that are open, or were acknowledged after `since`; oldest first.
-pub fn collect_alerts(state: &NodeState, since: Option<Timestamp>) -> Vec<Alert> {
-    describe_records(state, collect_records(state, since))
-}
-
-pub fn describe_records(state: &NodeState, records: Vec<&AlertRecord>) -> Vec<Alert> {
-    let convert_time = |time_ms| Timestamp::from_millisecond(time_ms).unwrap_or_default();
-    let now_ms = state.clock.get_time().as_millisecond();
-    let settled_before_ms = now_ms - CORRECTION_WINDOW_MS;
-    let describe_record = |record: &AlertRecord| {
-        let (alert, user) = (&state.build_current_alert(record), UserId(record.alert.id.user));
-        let position = alert.location.and_then(|location| location.position);
-        let located_at_ms = (alert.location)
-            .map(|location| record.raised_at_ms.saturating_add_unsigned(location.alert_age_ms));
-        let position_at_ms = (located_at_ms.zip(position))
-            .map(|(time_ms, position)| time_ms.saturating_sub_unsigned(position.age_ms));
-        let sender = state.snapshot.users.get(&user).filter(|_| alert.is_open());
-        let channels = sender.into_iter().flat_map(|user| state.snapshot.iter_user_channels(user));
-        Alert {
-            id: alert.id.to_string(),
-            user,
-            user_name: alert.user_name.clone(),
-            site: state.get_site_name(state.find_alert_site(alert)),
-            place: state.describe_alert_place(alert),
-            located_at: located_at_ms.map(convert_time),
-            position: position.zip(position_at_ms).map(|(position, time_ms)| Position {
-                age_ms: now_ms.saturating_sub(time_ms).max(0) as u64,
-                ..position.into()
-            }),
-            position_at: position_at_ms.map(convert_time),
-            escalated: alert.is_escalated,
-            channels: match &record.channels {
-                Some(stored) => stored.names.clone(),
-                None => channels.map(|channel| channel.name.to_string()).collect(),
-            },
-            raised_at: convert_time(record.raised_at_ms),
-            acknowledged_by: alert.acknowledged_by.clone(),
-            acknowledged_at: record.get_acknowledgement_time_ms().map(convert_time),
-            logged: alert.is_logged,
-            provisional: !alert.is_logged
-                || record
-                    .get_acknowledgement_time_ms()
-                    .is_none_or(|time_ms| time_ms > settled_before_ms),
-        }
-    };
-    records.into_iter().map(describe_record).collect()
 }
 
 fn find_record(state: &NodeState, id: AlertId) -> Option<&AlertRecord> {

@@ -87,7 +87,7 @@ fn add_alert_channels(
     let users = users.map(|user| snapshot.get_acting_user(user));
     let since = time.unwrap_or_else(|| state.clock.get_time()) - VOICE_RETENTION;
     let (mut audiences, mut initial) = (BTreeMap::<_, BTreeSet<_>>::new(), None::<Snapshot>);
-    for record in super::alerts::collect_records(state, Some(since)) {
+    for record in crate::alerts::collect_records(state, Some(since)) {
         let elapsed = record.raised_at_ms..time.map_or(i64::MAX, |time| time.as_millisecond());
         // After the restore of another cluster's backup, the sender's id denotes another user.
         if elapsed.end < elapsed.start || state.iter_displacement_times(&elapsed).next().is_some() {

@@ -15,7 +15,7 @@ use ring::digest;
 use serde::{Deserialize, Serialize};
 
 use super::outbox::{Outbox, RETENTION_MS};
-use crate::routes::alerts::describe_records;
+use crate::alerts::describe_records;
 use crate::state::NodeState;
 
 /// An alert that the log lacks is examined until this long after its acknowledgement.

@@ -16,7 +16,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use arc_swap::ArcSwap;
 use jiff::Timestamp;
 use quayvox_api::types::{Problem, ProblemKind, WebhookEventKind};
 use quayvox_control::{Status, Webhook};
@@ -42,9 +41,6 @@ const TAKEOVER_STEP: Duration = Duration::from_secs(3);
 /// After this wait, an event is a problem if attempts fail, and after `MAX_WAIT` in any case.
 const MAX_FAILING_WAIT: Duration = Duration::from_secs(5);
 const MAX_WAIT: Duration = Duration::from_secs(60);
-
-/// The failing webhooks, for the node's status.
-pub type WebhookProblems = Arc<ArcSwap<Vec<Problem>>>;
 
 pub struct Webhooks {
     state: Mutex<DeliveryState>,

@@ -3,8 +3,8 @@
 use quayvox_api::types::{Problem, ProblemKind as Kind};
 use quayvox_routing::Site;
 
-use super::NodeState;
 use crate::site_load::SiteLoad;
+use crate::state::NodeState;
 
 pub fn check_rooms(state: &NodeState, problems: &mut Vec<Problem>) {
     problems.extend(state.get_topology().sites.values().filter_map(|site| check_site(state, site)));

@@ -9,9 +9,9 @@ use quayvox_protocol::distribution::{KernelLimit, RelayHealth};
 use quayvox_protocol::storage::DiskHealth;
 use quayvox_routing::{NodeId, Role, SiteId};
 
-use super::NodeState;
-use crate::audit_archive::ArchiveStatus;
+use crate::archive_status::ArchiveStatus;
 use crate::recordings::health::collect_recorder_problems;
+use crate::state::NodeState;
 
 /// In the whole cluster. One silent headset says nothing about the network.
 const MIN_LOST_HEADSET_COUNT: u32 = 2;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quayvox_api::types::{Problem, ProblemKind};
 use quayvox_routing::{NodeId, SiteId};
 
-use super::NodeState;
+use crate::state::NodeState;
 
 /// One headset may have a fault of its own.
 const MIN_HEADSET_COUNT: usize = 2;

@@ -6,7 +6,7 @@ use quayvox_api::types::{Problem, ProblemKind as Kind};
 use quayvox_protocol::access::Alert;
 use quayvox_routing::{Role, SiteId, User, UserId};
 
-use super::NodeState;
+use crate::state::NodeState;
 
 const MAX_LISTED_NAME_COUNT: usize = 5;
 

@@ -5,8 +5,8 @@ use quayvox_api::types::{Problem, ProblemKind};
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::RotationPhase;
 
-use super::NodeState;
 use crate::analysis::to_timestamp;
+use crate::state::NodeState;
 
 /// A running device renews when 182 days remain.
 const WARNING_PERIOD: SignedDuration = SignedDuration::from_hours(90 * 24);

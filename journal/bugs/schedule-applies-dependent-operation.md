@@ -4,7 +4,7 @@
 - **Symptom:** A batch replaced a safety-critical channel in use, and joined the next crew. The replacement was held
   back, so that crew joined the running lift; the confirmation then left the new channel empty.
 - **Cause:** An operation counted as dependent only if it failed without the held-back ones.
-- **Fix:** `HeldBackOperations` also holds an operation that uses an entity or name which a held-back one renames or
+- **Fix:** `DeferredOperations` also holds an operation that uses an entity or name which a held-back one renames or
   removes, sets the same membership, mute, patch or settings, or removes what a held-back one uses. Held-back names
   follow renames by id. At the confirmation, the name of an entity that could not be added denotes nothing. A channel
   that an earlier schedule replaces means the new one in a later schedule.

@@ -20,7 +20,7 @@ enum Field {
 
 /// Each `snapshot` parameter is the result of the operations so far that are not held back.
 #[derive(Default)]
-pub struct HeldBackOperations {
+pub struct DeferredOperations {
     pub operations: Vec<Operation>,
     referenced_entities: HashSet<Entity>,
     /// Those that a held-back operation renames or removes, so that their names may denote others.
@@ -29,7 +29,7 @@ pub struct HeldBackOperations {
     fields: HashSet<(Entity, Field)>,
 }
 
-impl HeldBackOperations {
+impl DeferredOperations {
     /// Returns whether the result can differ if `operation` applies before the held-back ones.
     pub fn blocks_operation(&self, snapshot: &Snapshot, operation: &Operation) -> bool {
         let entities = list_entities(snapshot, operation);

@@ -9,7 +9,7 @@ use quayvox_routing::{
     collect_route_losses,
 };
 
-use super::held_back::HeldBackOperations;
+use super::held_back::DeferredOperations;
 use crate::state::NodeState;
 
 const MAX_DESCRIBED_LOSS_COUNT: usize = 50;
@@ -104,7 +104,7 @@ impl<'a> SafetyRisks<'a> {
             }
         };
         let (mut snapshot, mut accepted) = (self.state.snapshot.clone(), Vec::new());
-        let mut held_back = HeldBackOperations::default();
+        let mut held_back = DeferredOperations::default();
         for operation in operations.iter().cloned() {
             let after = snapshot.apply_change(&operation.clone().into()).ok();
             let is_independent = !held_back.blocks_operation(&snapshot, &operation);

@@ -6,7 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use quayvox_control::{AuditRecord, AuditSegment, State};
-use quayvox_routing::{Change, EntityKind, NameKey, Operation, Revision};
+use quayvox_routing::{Change, EntityKind, NameKey, Operation};
 
 use super::holders::get_released_name;
 use super::segment_cache::SegmentCache;

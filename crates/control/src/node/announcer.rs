@@ -10,7 +10,8 @@ use quayvox_routing::{NodeId, Revision};
 use quayvox_staging::Staging;
 
 use super::consensus::Consensus;
-use super::jobs::{JobOutput, Jobs};
+use super::job_output::JobOutput;
+use super::jobs::Jobs;
 use crate::Event;
 use crate::relays::{Relays, encode_snapshot_message};
 

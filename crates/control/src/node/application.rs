@@ -9,7 +9,8 @@ use raft::eraftpb::Entry;
 
 use super::commit_times::AppliedChange;
 use super::consensus::stop_replica;
-use super::jobs::{JobOutput, Jobs};
+use super::job_output::{AppliedBatch, JobOutput};
+use super::jobs::Jobs;
 use super::large_requests::{LargeRequests, MIN_STAGED_SIZE};
 use crate::agreement::RevisionHash;
 use crate::store::Store;
@@ -32,22 +33,6 @@ pub(super) struct Application {
     next_compaction_at: LocalTime,
     /// A compaction that is due is delayed only once.
     is_compaction_delayed: bool,
-}
-
-#[derive(Default)]
-pub(super) struct AppliedBatch {
-    pub state: State,
-    pub hashed: HashedSnapshot,
-    /// One for each new revision that may need a signature.
-    pub hashes: Vec<RevisionHash>,
-    pub position: LogPosition,
-    pub keys: Vec<String>,
-    pub changes: Vec<AppliedChange>,
-    /// `None` where the snapshot was replaced.
-    pub deltas: Vec<Option<Delta>>,
-    /// The last entry's command, if it is for the node instead of the state.
-    pub node_command: Option<LogCommand>,
-    pub remaining: VecDeque<Entry>,
 }
 
 /// Returns whether hashing all routes costs less than finding those that `delta` has changed.

@@ -10,8 +10,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{ConnectionId, Identity, TransportCommand, TransportEvent};
 use quayvox_routing::NodeId;
 
-use super::application::AppliedBatch;
-use super::jobs::JobOutput;
+use super::job_output::{AppliedBatch, JobOutput};
 use super::leadership::Leadership;
 use super::membership::Membership;
 use super::recovery::RaftChange;

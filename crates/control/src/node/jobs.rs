@@ -3,16 +3,7 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-use quayvox_protocol::transport::ConnectionId;
-use quayvox_routing::{HashedSnapshot, Revision};
-
-use super::application::AppliedBatch;
-use super::large_requests::StagingOutput;
-use super::revocation_fetcher::FetchedState;
-use super::verification::CheckedUpdate;
-use crate::checkpoint::DiskCheckpoint;
-use crate::wire::PeerMessage;
+use super::job_output::JobOutput;
 
 pub struct Job {
     is_urgent: bool,
@@ -23,19 +14,6 @@ pub struct Job {
 pub struct JobResult {
     generation: u64,
     output: JobOutput,
-}
-
-pub(super) enum JobOutput {
-    Hashed(Box<HashedSnapshot>),
-    Applied(Box<AppliedBatch>),
-    Compacted(DiskCheckpoint),
-    Encoded(ConnectionId, PeerMessage),
-    RelaySnapshot(Revision, Bytes),
-    Checked(Box<CheckedUpdate>),
-    /// With the log index of the copied state. `None` if the update failed verification.
-    Fetched(u64, Option<Box<FetchedState>>),
-    Staging(StagingOutput),
-    Finished,
 }
 
 impl Job {

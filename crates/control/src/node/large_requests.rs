@@ -12,7 +12,8 @@ use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::Change;
 use quayvox_staging::{Payload, PayloadId, Staging, StagingEvent};
 
-use super::jobs::{JobOutput, Jobs};
+use super::job_output::{JobOutput, StagingOutput};
+use super::jobs::Jobs;
 use crate::wire::PEER_PROTOCOL_VERSION;
 use crate::*;
 
@@ -23,15 +24,6 @@ const MIN_STAGING_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_BYTES_PER_SECOND: u32 = 6000;
 /// Leaves the commit enough of the time that a client allows a large request.
 const MAX_STAGING_TIMEOUT: Duration = Duration::from_secs(20);
-
-pub(super) enum StagingOutput {
-    /// A request of this node's client. `None` if it is too urgent to wait.
-    Packed(RequestId, Option<Payload>),
-    Unpacked(PayloadId, Option<(Payload, Box<Request>)>),
-    /// The change of the request with this payload, for the relays.
-    PackedChange(PayloadId, Payload),
-    Prepared(PayloadId, Option<Box<PreparedRequest>>),
-}
 
 /// The nodes to which a payload is offered.
 #[derive(Default)]

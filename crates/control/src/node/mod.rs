@@ -11,6 +11,7 @@ mod dispatch;
 mod divergence;
 mod election_timer;
 mod expulsion;
+mod job_output;
 mod jobs;
 mod lag;
 mod large_requests;

@@ -9,18 +9,14 @@ use quayvox_protocol::signing::Keyring;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{HashedSnapshot, NodeId, Revision, Snapshot};
 
-use super::jobs::{JobOutput, Jobs};
+use super::job_output::{FetchedState, JobOutput};
+use super::jobs::Jobs;
 use crate::State;
 use crate::relays::Relays;
 use crate::store::Store;
 
 /// Without a valid answer in this time, the next relay is asked.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(super) struct FetchedState {
-    state: State,
-    hashed: HashedSnapshot,
-}
 
 #[derive(Default)]
 pub(super) struct RevocationFetcher {

@@ -16,18 +16,19 @@ use quayvox_protocol::signing::Keyring;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::operation::{RemoveNode, UpdateNode};
 use quayvox_routing::{
-    Change, HashedSnapshot, Node, NodeId, Operation, Revision, Role, SiteId, Snapshot, Topology,
+    Change, HashedSnapshot, Node, NodeId, Operation, Revision, Role, SiteId, Snapshot,
 };
 
 use super::consensus::Consensus;
-use super::jobs::{JobOutput, Jobs};
+use super::job_output::{CheckedUpdate, JobOutput};
+use super::jobs::Jobs;
 use super::membership::Membership;
 use super::recovery::build_fence;
 use crate::peers::Peers;
 use crate::poll::Confirmation;
 use crate::relays::Relays;
 use crate::store::Store;
-use crate::wire::{Fence, LogCommand, LogPosition, RelayContact};
+use crate::wire::{Fence, LogCommand, RelayContact};
 use crate::{AlertRecord, AlertRecords, Command, RULES_VERSION, Request, State, summarize_loss};
 
 /// How long the leader waits for the remaining relays at a first start, or in a forced recovery.
@@ -74,16 +75,6 @@ pub(super) struct Verification {
 enum RejectionFetch {
     SentAt(LocalTime),
     Answered,
-}
-
-pub(super) struct CheckedUpdate {
-    relay: NodeId,
-    reported: Revision,
-    /// Of the state that the update was checked against.
-    position: LogPosition,
-    result: Result<(Update, Arc<Topology>), VerifyUpdateError>,
-    /// See [`build_repairs`].
-    repairs: Vec<Command>,
 }
 
 impl Verification {
@@ -207,7 +198,7 @@ impl Verification {
             && confirmed.len() >= unconfirmed.len()
             && self.has_no_sign_of_rollback(store);
         let membership = Membership { now, consensus, peers };
-        if !has_all_relays && self.knows_newer_relay(revision, contact, membership) {
+        if !has_all_relays && self.has_unreachable_newer_relay(revision, contact, membership) {
             // A confirmation that stayed could take effect much later, unattended.
             self.forced_epoch = 0;
         } else if is_forced || ((keeps_lineage || may_resume) && !self.needs_confirmation(revision))
@@ -271,7 +262,7 @@ impl Verification {
     }
 
     /// Returns whether a running relay, from which this node cannot fetch, is ahead of `revision`.
-    fn knows_newer_relay(
+    fn has_unreachable_newer_relay(
         &self,
         revision: Revision,
         own: RelayContact,

@@ -14,6 +14,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [What the control group replicates](control-state.md)
 - [Election timing](control-elections.md)
 - [Recovery of control nodes from old and empty disks](control-recovery.md)
+- [The relays' encrypted copy of accounts and schedules](relay-copy.md)
 - [Resuming after a power cut while a relay is dead](resume-without-relays.md)
 - [Control nodes that serve badly, and rebuilding the group](control-rebuild.md)
 - [A restore as an ordinary change](live-restore.md)

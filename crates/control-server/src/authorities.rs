@@ -12,6 +12,7 @@ use quayvox_node::files::write_private_file;
 use quayvox_node::pki::{CertificateAuthority, TlsCredentials, create_crypto_provider};
 use quayvox_node::renewal::{self, KeyHolder};
 use quayvox_node::trust::{TrustBundle, TrustedAuthority, split_pem};
+use quayvox_protocol::signing::{CopyKey, Keyring, Signature, Signer};
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::{RotationPhase, Topology};
 use rustls::server::WebPkiClientVerifier;
@@ -112,7 +113,7 @@ pub struct Authorities {
     key_path: PathBuf,
     key_file: Mutex<KeyFile>,
     local: ArcSwap<LocalAuthority>,
-    pub keyring: Arc<ClusterKeyring>,
+    keyring: ClusterKeyring,
 }
 
 impl Authorities {
@@ -126,7 +127,7 @@ impl Authorities {
             key_path: key_path.into(),
             key_file: KeyFile { keys, ..KeyFile::default() }.into(),
             local: ArcSwap::from_pointee(local),
-            keyring: keyring.into(),
+            keyring,
         })
     }
 
@@ -191,6 +192,37 @@ impl Authorities {
         write_private_file(&self.key_path, keys.as_bytes())?;
         file.keys = keys;
         Ok(())
+    }
+}
+
+impl std::fmt::Debug for Authorities {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "Authorities({:?})", self.key_path)
+    }
+}
+
+fn derive_copy_key(secret: &ClusterSecret) -> CopyKey {
+    CopyKey(secret.derive_bytes("relay copy", &[]))
+}
+
+impl Keyring for Authorities {
+    fn sign_message(&self, message: &[u8]) -> Signature {
+        self.keyring.sign_message(message)
+    }
+
+    fn find_signer(&self, message: &[u8], signature: &Signature) -> Option<Signer> {
+        self.keyring.find_signer(message, signature)
+    }
+
+    /// The key changes once a rotation has ended, and not with each leader during it.
+    fn select_copy_key(&self, current: Option<&CopyKey>) -> Option<CopyKey> {
+        let local = self.local.load();
+        let kept = current.filter(|_| local.trusted.get_authorities().len() > 1);
+        Some(kept.cloned().unwrap_or_else(|| derive_copy_key(&local.secret)))
+    }
+
+    fn collect_copy_keys(&self) -> Vec<CopyKey> {
+        self.collect_secrets().iter().map(derive_copy_key).collect()
     }
 }
 

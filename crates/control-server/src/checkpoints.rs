@@ -128,7 +128,8 @@ pub fn replay_records(
 
 fn encode_snapshot(snapshot: &Snapshot) -> Vec<u8> {
     let mut encoder = DeflateEncoder::new(Vec::new(), Compression::new(3));
-    let data = encoder.write_all(&snapshot.encode()).and_then(|()| encoder.finish());
+    let data =
+        encoder.write_all(&snapshot.clone().omit_copy().encode()).and_then(|()| encoder.finish());
     data.expect("a Vec grows as needed")
 }
 

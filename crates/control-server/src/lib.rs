@@ -126,8 +126,7 @@ pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyh
     // Every acknowledgement would wait for it.
     disk.disable_compaction();
     let is_disk_current = disk_state.is_current;
-    let keyring = authorities.keyring.clone();
-    let control_config = Config::new(node.id, credentials.topology.clone(), keyring);
+    let control_config = Config::new(node.id, credentials.topology.clone(), authorities.clone());
     let control = Control::new(control_config, disk_state, rand::random(), clock.now())
         .with_context(|| format!("cannot use data_dir {}", config.data_dir.display()))?;
     let (listed, mut api_address) = control.get_addresses().unwrap_or((node.address, api_address));

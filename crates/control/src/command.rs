@@ -49,7 +49,7 @@ pub struct Request {
     pub availability: Option<Availability>,
     #[prost(
         oneof = "Command",
-        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83, 110, 120, 121, 220, 221, 240, 241, 280"
+        tags = "10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 21, 30, 50, 51, 52, 53, 54, 55, 56, 57, 58, 40, 70, 80, 81, 82, 83, 110, 120, 121, 220, 221, 240, 241, 280, 420"
     )]
     pub command: Option<Command>,
 }
@@ -182,6 +182,9 @@ pub enum Command {
     /// Changes a site's evacuation message or plan. From rules version 4.
     #[prost(message, tag = 221)]
     EditSiteAssets(crate::SiteAssetCommand),
+    /// Adds a version with the next entries that the relays' copy lacks. From rules version 4.
+    #[prost(message, tag = 420)]
+    CopyBacklog(()),
 }
 
 #[derive(Clone, PartialEq, Message)]

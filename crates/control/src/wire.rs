@@ -301,6 +301,9 @@ pub(crate) enum LogCommand {
     /// Like `EndFork`, when a verification ends without some relays. From rules version 4.
     #[prost(uint32, tag = 25)]
     ResumeWithoutRelays(u32),
+    /// The key of the relays' encrypted copy. From rules version 4.
+    #[prost(bytes, tag = 420)]
+    SetCopyKey(Vec<u8>),
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -314,7 +317,7 @@ pub(crate) struct CommitTime {
 
 #[derive(Message)]
 struct LogPayload {
-    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15, 16, 17, 18, 25")]
+    #[prost(oneof = "LogCommand", tags = "1, 2, 3, 4, 5, 6, 7, 15, 16, 17, 18, 25, 420")]
     command: Option<LogCommand>,
 }
 

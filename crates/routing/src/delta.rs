@@ -57,6 +57,12 @@ impl Delta {
         self.recovery.as_ref()
     }
 
+    /// Replaces [`RecoveryUpdate::copy_update`].
+    pub fn with_copy_update(&self, copy_update: Bytes) -> Self {
+        let recovery = self.recovery.clone().map(|update| RecoveryUpdate { copy_update, ..update });
+        Self { recovery, ..self.clone() }
+    }
+
     pub fn get_encoded_change(&self) -> &Bytes {
         &self.change
     }

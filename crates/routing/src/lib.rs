@@ -13,6 +13,7 @@ mod content;
 mod delta;
 mod description;
 mod editor;
+mod encrypted_copy;
 mod entities;
 mod evacuation_channel;
 mod gate;
@@ -51,6 +52,7 @@ pub use editor::{
     ApplyChangeError, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT, MAX_PATCH_SIZE, OperationError,
     PreparedChange, Remainder,
 };
+pub use encrypted_copy::EncryptedCopy;
 pub use entities::{Call, Channel, ChannelSlice, PatchLink, Speaker, User, UserKind};
 pub use gate::{Denial, Route, SpeakRight, Verdict, evaluate_gate};
 pub use id_map::IdMap;

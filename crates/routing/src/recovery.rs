@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use imbl::{OrdMap, Vector};
 
-use crate::{Revision, Snapshot};
+use crate::{EncryptedCopy, Revision, Snapshot};
 
 /// A retry is recognized after a rollback until this many later versions exist.
 const MAX_REQUEST_DIGEST_COUNT: usize = 16_384;
@@ -15,8 +15,9 @@ pub struct RecoveryData {
     pub request_digests: Vector<u64>,
     /// For the first revision of each restored lineage, the revision that it replaced.
     pub replaced_revisions: OrdMap<Revision, Revision>,
-    /// Identifies the credentials that were valid after the last revocation.
+    /// Identifies the credentials that were valid after the last revocation, until there is a `copy`.
     pub credential_list: Bytes,
+    pub copy: EncryptedCopy,
 }
 
 /// One version's addition to [`RecoveryData`].
@@ -27,9 +28,18 @@ pub struct RecoveryUpdate {
     /// `None` if the version revokes nothing.
     #[prost(bytes = "bytes", optional, tag = 2)]
     pub credential_list: Option<Bytes>,
+    /// From [`EncryptedCopy::encode_update`].
+    #[prost(bytes = "bytes", tag = 420)]
+    pub copy_update: Bytes,
 }
 
 impl Snapshot {
+    /// For any holder but a relay or a control node's current state.
+    pub fn omit_copy(mut self) -> Self {
+        self.recovery.copy = EncryptedCopy::default();
+        self
+    }
+
     /// Returns the last revision of `revision`'s lineage that led to these routes.
     pub fn find_lineage_end(&self, revision: Revision) -> Option<Revision> {
         let ends = self.recovery.replaced_revisions.values().chain([&self.revision]);
@@ -53,9 +63,9 @@ impl Snapshot {
 }
 
 impl RecoveryData {
-    /// Returns everything but the request digests, which change with each version.
+    /// Returns everything but the request digests and the copy, which have their own hash trees.
     pub(crate) fn clone_revocations(&self) -> Self {
-        Self { request_digests: Vector::new(), ..self.clone() }
+        Self { request_digests: Vector::new(), copy: EncryptedCopy::default(), ..self.clone() }
     }
 
     /// Returns each request digest with its revision, newest first. `head` is the snapshot's.
@@ -74,6 +84,7 @@ impl RecoveryData {
             self.request_digests.pop_front();
         }
         self.request_digests.push_back(update.request_digest);
+        self.copy.apply_update(&update.copy_update);
         if let Some(list) = &update.credential_list {
             self.credential_list = Bytes::copy_from_slice(list);
         }

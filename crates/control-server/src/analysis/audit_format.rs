@@ -49,7 +49,8 @@ pub(super) fn describe_annotated_record(
         time_unknown: record.is_recovered(),
         summary: match operation_count {
             0 if schedule.is_some() => "apply nothing".into(),
-            0 => "end a credential or a schedule; see the administration log".into(),
+            0 if record.actor == control::COPY_ACTOR => "copy records to the relays".into(),
+            0 => "no change of routes; see the administration log".into(),
             _ => {
                 let first = operations.iter().take(SUMMARY_OPERATION_COUNT);
                 summarize_operations(&operations)

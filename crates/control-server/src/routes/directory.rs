@@ -93,7 +93,7 @@ async fn list_sites(caller: Caller) -> JsonResult<Vec<String>> {
     responses((status = OK, content_type = "application/octet-stream")))]
 async fn get_snapshot(caller: Caller) -> HttpResult<Vec<u8>> {
     let state = caller.read_state().await?;
-    Ok(block_in_place(|| state.snapshot.encode()))
+    Ok(block_in_place(|| state.snapshot.clone().omit_copy().encode()))
 }
 
 pub fn build_filter(

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use quayvox_protocol::signing::CopyKey;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Delta, HashedSnapshot, Revision};
 use raft::eraftpb::Entry;
@@ -55,7 +56,8 @@ fn apply_batch(
     let mut needs_rebuild = false;
     while let Some(entry) = batch.remaining.pop_front_if(|_| batch.node_command.is_none()) {
         batch.position = LogPosition { term: entry.term, index: entry.index };
-        let (base, state) = (batch.state.snapshot.revision, &mut batch.state);
+        let (base_routes, state) = (batch.state.snapshot.clone(), &mut batch.state);
+        let base = base_routes.revision;
         match LogCommand::from_bytes(&entry.context) {
             Ok(Some(LogCommand::Request(request))) => {
                 // The state keeps the result under the request's key.
@@ -84,14 +86,14 @@ fn apply_batch(
             Ok(Some(LogCommand::ResumeWithoutRelays(min_lineage))) => {
                 state.resume_without_relays(min_lineage)
             }
+            Ok(Some(LogCommand::SetCopyKey(key))) => {
+                CopyKey::from_slice(&key).into_iter().for_each(|key| state.set_copy_key(key))
+            }
             Ok(command) => batch.node_command = command,
             Err(error) => stop_replica(error.into()),
         }
         if state.snapshot.revision != base {
-            let delta = state.audit.last().map(|record| record.delta.clone());
-            let step = (base, state.snapshot.revision);
-            let delta =
-                delta.filter(|delta| (delta.get_base_revision(), delta.get_revision()) == step);
+            let delta = state.build_relay_delta(&base_routes);
             needs_rebuild |= delta.as_ref().is_none_or(|delta| is_pervasive(delta, state));
             let revision = Some(state.snapshot.revision);
             batch.deltas.push(delta);

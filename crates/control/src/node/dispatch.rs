@@ -460,7 +460,7 @@ impl Control {
         self.application.queue_entries(output.committed_entries);
         for read in output.reads {
             let availability = self.get_membership().get_availability(0);
-            self.proposer.finish_round(&read, &availability, &mut self.consensus);
+            self.proposer.finish_round(&read, &availability, &*self.keyring, &mut self.consensus);
         }
     }
 
@@ -591,6 +591,7 @@ impl Control {
         if !self.consensus.can_propose() {
             return;
         }
+        self.send_copy_backlog();
         self.commit_times.propose_times(self.now, &mut self.consensus, &self.peers);
         if let Some(change) = self.get_membership().find_next_change() {
             change.start_change(&mut self.consensus);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quayvox_protocol::distribution::{Update, VerifyUpdateError};
+use quayvox_protocol::signing::CopyKey;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{Delta, HashedSnapshot, NodeId, Revision, Topology};
 use quayvox_staging::{Payload, PayloadId};
@@ -51,6 +52,8 @@ pub(super) struct CheckedUpdate {
     /// Of the state that the update was checked against.
     pub position: LogPosition,
     pub result: Result<(Update, Arc<Topology>), VerifyUpdateError>,
+    /// Of the update's copy.
+    pub copy_key: Option<CopyKey>,
     /// The commands that follow the adoption of the update.
     pub repairs: Vec<Command>,
 }

@@ -21,6 +21,7 @@ pub(super) struct Leadership {
     admissions: BTreeMap<NodeId, AdmissionEntry>,
     pub verification: Verification,
     pub divergence: DivergenceDetector,
+    pub copy_sender: super::copy_sender::CopySender,
     pub loss_proposal_counts: super::discarded_routes::LossProposalCounts,
 }
 

@@ -3,11 +3,13 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use quayvox_protocol::signing::Keyring;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{Change, NodeId, Operation};
 use raft::ReadState;
 
 use super::consensus::Consensus;
+use super::copy_sender::build_key_entry;
 use super::membership::Membership;
 use crate::peers::SILENCE_TIMEOUT;
 use crate::wire::{Forward, ForwardReply, LogCommand};
@@ -119,6 +121,7 @@ impl Proposer {
         &mut self,
         read: &ReadState,
         availability: &Availability,
+        keyring: &dyn Keyring,
         consensus: &mut Consensus,
     ) {
         let index =
@@ -136,6 +139,11 @@ impl Proposer {
                 if consensus.get_store().state.find_result(&request).is_none()
                     && self.proposed_keys.insert((request.key.clone(), request.actor.clone()))
                 {
+                    commands.extend(build_key_entry(
+                        &consensus.get_store().state,
+                        &request,
+                        keyring,
+                    ));
                     commands.push(LogCommand::Request(request));
                 }
             } else {

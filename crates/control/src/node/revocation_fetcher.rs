@@ -86,7 +86,8 @@ impl RevocationFetcher {
         let (keyring, applied_index) = (keyring.clone(), store.applied.index);
         jobs.start_job(move || {
             let fetched = update.apply_verified(Some(&hashed), &*keyring).ok().map(|verified| {
-                state.preview_revocations(Snapshot::clone(&verified.head));
+                let key = state.find_copy_key(&verified.head, &*keyring);
+                state.preview_credentials(Snapshot::clone(&verified.head), key);
                 Box::new(FetchedState { state, hashed: HashedSnapshot::clone(&verified.head) })
             });
             JobOutput::Fetched(applied_index, fetched)

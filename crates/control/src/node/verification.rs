@@ -12,7 +12,7 @@ use quayvox_protocol::access::AlertId;
 use quayvox_protocol::distribution::{
     ClosedAlerts, ControlToRelay, RejectionDigests, Update, VerifyUpdateError,
 };
-use quayvox_protocol::signing::Keyring;
+use quayvox_protocol::signing::{CopyKey, Keyring};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::operation::{RemoveNode, UpdateNode};
 use quayvox_routing::{
@@ -36,7 +36,9 @@ const REPORT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// After this, the group resumes without the relays that have not answered.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(24);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-const LOST_RECORDS: &str = "the newest administration records, and any accounts, tokens and scheduled changes that they created";
+const LOST_RECORDS: &str = "the newest administration records";
+/// Follows `LOST_RECORDS` if the relays have no copy, in which each of these would take a version.
+const LOST_CREATIONS: &str = ", and any accounts, tokens and scheduled changes that they created";
 
 #[derive(Default)]
 pub(super) struct Verification {
@@ -355,7 +357,9 @@ impl Verification {
         // With the relays' time, the record keeps the next reboot from reporting this loss again.
         let lost_time_ms = self.administration_time_ms.filter(|time_ms| *time_ms > known_time_ms);
         let loss = lost_time_ms.map(|time_ms| {
-            let command = Command::LogAdministration(summarize_loss(LOST_RECORDS));
+            let has_copy = !store.state.snapshot.recovery.copy.is_empty();
+            let loss = [LOST_RECORDS, if has_copy { "" } else { LOST_CREATIONS }].concat();
+            let command = Command::LogAdministration(summarize_loss(&loss));
             LogCommand::Request(Request { time_ms, ..build_request(store, "loss", command) }.into())
         });
         let commands = [
@@ -421,29 +425,31 @@ impl Verification {
         self.is_checking_update = true;
         let accepts_unsigned = self.forced_epoch == store.metadata.rollback_epoch;
         let (base, keyring, position) = (base.clone(), keyring.clone(), store.applied);
-        let verify_update = move || {
-            let (deltas, topology) = match update.apply_verified(Some(&base), &*keyring) {
+        let state = store.state.clone();
+        let verify_update = move |keyring: &dyn Keyring| {
+            let (deltas, head) = match update.apply_verified(Some(&base), keyring) {
                 Ok(verified) => (
                     verified.steps.map(|(deltas, _)| deltas).unwrap_or_default(),
-                    verified.head.topology.clone(),
+                    Snapshot::clone(&verified.head),
                 ),
                 Err(VerifyUpdateError::Unsigned) if accepts_unsigned => match &update.snapshot {
-                    Some(encoded) => (Vec::new(), Snapshot::decode(encoded)?.topology),
-                    None => (
-                        update.deltas.clone(),
-                        base.apply_deltas(&update.deltas)?.snapshot.topology,
-                    ),
+                    Some(encoded) => (Vec::new(), Snapshot::decode(encoded)?),
+                    None => (update.deltas.clone(), base.apply_deltas(&update.deltas)?.snapshot),
                 },
                 Err(error) => return Err(error),
             };
-            Ok((Update { deltas, ..update }, topology))
+            Ok((Update { deltas, ..update }, head))
         };
-        let state = store.state.clone();
         jobs.start_job(move || {
-            let result = verify_update();
-            let repairs =
-                result.as_ref().map_or(Vec::new(), |(update, _)| build_repairs(&state, update));
-            JobOutput::Checked(CheckedUpdate { relay, reported, position, result, repairs }.into())
+            let result = verify_update(&*keyring);
+            let (copy_key, repairs) =
+                result.as_ref().map_or((None, Vec::new()), |(update, head)| {
+                    let copy_key = state.find_copy_key(head, &*keyring);
+                    (copy_key.clone(), build_repairs(&state, update, copy_key))
+                });
+            let result = result.map(|(update, head)| (update, head.topology));
+            let checked = CheckedUpdate { relay, reported, position, result, copy_key, repairs };
+            JobOutput::Checked(checked.into())
         });
     }
 
@@ -454,7 +460,7 @@ impl Verification {
     }
 
     pub fn adopt_update(&mut self, checked: CheckedUpdate, consensus: &mut Consensus) {
-        let CheckedUpdate { relay, reported, position, result, repairs } = checked;
+        let CheckedUpdate { relay, reported, position, result, copy_key, repairs } = checked;
         self.is_checking_update = false;
         match result {
             // The next fetch starts from the newer state.
@@ -479,9 +485,9 @@ impl Verification {
                 let repairs = (repairs.into_iter().enumerate()).map(|(index, command)| {
                     build_entry(store, &format!("repair-{index}"), command)
                 });
-                consensus.propose_commands(
-                    [LogCommand::Adopt(update)].into_iter().chain(repairs).collect(),
-                );
+                let key = copy_key.map(|key| LogCommand::SetCopyKey(key.0.to_vec()));
+                let adoption = key.into_iter().chain([LogCommand::Adopt(update)]);
+                consensus.propose_commands(adoption.chain(repairs).collect());
             }
             Err(error) => {
                 tracing::error!(%relay, %error, "refusing a relay's {reported}");
@@ -492,14 +498,17 @@ impl Verification {
 }
 
 /// Returns the commands that follow an adoption of `update`, for what that does not recover.
-fn build_repairs(state: &State, update: &Update) -> Vec<Command> {
+fn build_repairs(state: &State, update: &Update, copy_key: Option<CopyKey>) -> Vec<Command> {
     let mut adopted = state.clone();
+    adopted.relay_copy.key = copy_key;
     adopted.adopt_update(update);
     let loss = adopted
         .describe_losses(state)
         .map(|loss| Command::LogAdministration(summarize_loss(&loss)));
     let mut ids = state.collect_lost_suspensions(update);
-    ids.retain(|id| adopted.schedules.records.contains_key(id));
+    ids.retain(|id| {
+        adopted.snapshot.recovery.copy.is_empty() && adopted.schedules.records.contains_key(id)
+    });
     ids.into_iter().map(Command::SuspendScheduled).chain(loss).collect()
 }
 

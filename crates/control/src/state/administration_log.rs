@@ -7,7 +7,8 @@ use std::sync::Arc;
 use imbl::Vector;
 use prost::Message;
 
-use crate::{AdministrationRecord, RECOVERY_ACTOR, Request};
+use super::alert_log::AlertEvent;
+use crate::{AdministrationRecord, RECOVERY_ACTOR, Request, Rule};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct AdministrationLog {
@@ -31,6 +32,8 @@ pub(super) struct DroppedRecords {
 impl AdministrationLog {
     /// The oldest records leave the state past it.
     pub const MAX_RECORD_COUNT: usize = 50_000;
+    /// The relays' copy holds this many of the newest.
+    pub(super) const COPIED_RECORD_COUNT: usize = 4096;
 
     pub(super) fn new(records: Vec<AdministrationRecord>, dropped: DroppedRecords) -> Self {
         let mut log = Self { max_time_ms: dropped.max_time_ms, dropped, ..Self::default() };
@@ -74,6 +77,29 @@ impl AdministrationLog {
         let mut record = AdministrationRecord { actor, time_ms, summary, is_time_unknown };
         record.is_time_unknown |= record.get_loss().is_some();
         self.push_record(Arc::new(record));
+    }
+
+    /// Skips an event that a relay reports again after a rollback, whose record its copy has returned.
+    pub(super) fn append_event(&mut self, event: AlertEvent, request: &Request) {
+        let AlertEvent { actor, time_ms, summary } = event;
+        let record = AdministrationRecord { actor, time_ms, summary, is_time_unknown: false };
+        let mut recent = self.iter().rev().take(Self::COPIED_RECORD_COUNT);
+        let is_known = request.has_rule(Rule::RelayCopy)
+            && recent.any(|known| known.time_ms == time_ms && **known == record);
+        drop(recent);
+        if !is_known {
+            let request = Request { actor: record.actor, time_ms, ..Request::default() };
+            self.append_record(&request, record.summary);
+        }
+    }
+
+    pub(super) fn append_missing_records(
+        &mut self,
+        records: impl Iterator<Item = AdministrationRecord>,
+    ) {
+        let known = BTreeSet::from_iter(self.iter().map(|record| record.encode_to_vec()));
+        let missing = records.filter(|record| !known.contains(&record.encode_to_vec()));
+        missing.for_each(|record| self.push_record(record.into()));
     }
 
     fn push_record(&mut self, record: Arc<AdministrationRecord>) {

@@ -40,6 +40,7 @@ impl State {
         cause: &str,
     ) {
         let (request, replaced) = (self.build_recovery_request(), self.snapshot.revision);
+        let before = self.clone();
         let lineage = Lineage(replaced.lineage.0.saturating_add(1).max(min_lineage));
         let mut snapshot = self.snapshot.start_lineage(lineage);
         if skips_call_ids {
@@ -51,6 +52,7 @@ impl State {
         self.replace_snapshot(snapshot);
         let summary = format!("continue {replaced} as lineage {lineage}, after {cause}");
         self.administration_log.append_record(&request, summary);
+        self.update_relay_copy(&before, &request);
     }
 
     pub(crate) fn record_audit_loss(&mut self, extent: &str) {
@@ -70,7 +72,8 @@ impl State {
             self.replace_snapshot(snapshot);
         }
         for delta in &update.deltas {
-            if let Ok(applied) = self.snapshot.apply_delta(delta) {
+            if let Ok(mut applied) = self.snapshot.apply_delta(delta) {
+                applied.delta = delta.with_copy_update(Default::default());
                 self.install_change(&request, applied);
             }
         }
@@ -78,11 +81,15 @@ impl State {
             // An adopted version may be an enrolment.
             self.unenrolled_nodes.clear();
             self.adopt_keys(base.revision);
-            adopt_revocations(self, &base);
+            match self.snapshot.recovery.copy.is_empty() {
+                true => adopt_revocations(self, &base),
+                false => self.adopt_relay_copy(),
+            }
             self.administration_log.append_record(
                 &request,
                 format!("adopt {} from a relay, after {}", self.snapshot.revision, base.revision),
             );
+            self.compare_whole_copy();
         }
     }
 

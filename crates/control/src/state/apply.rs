@@ -8,7 +8,6 @@ use quayvox_routing::{
     Applied, Change, NodeId, Profile, Revision, RotationPhase, Snapshot, UserId,
 };
 
-use super::alert_log::AlertEvent;
 use super::changes::prepare_change;
 use super::digests::{compute_fingerprint, digest_key};
 use super::enrolments::build_revocations;
@@ -49,7 +48,7 @@ impl State {
         self.record_rules_version(request);
         self.find_result(request).unwrap_or_else(|| {
             let decoded = replay::remove_ignored_fields(request);
-            let result = self.run_atomically(|state| state.execute_command(&decoded, prepared));
+            let result = self.execute_atomically(&decoded, prepared);
             let result = result.map(|()| self.snapshot.revision);
             let stored =
                 KeyResult { fingerprint: compute_fingerprint(request), result: result.clone() };
@@ -83,10 +82,19 @@ impl State {
         Some(stored.result.clone())
     }
 
-    /// Restores the state if `edit` fails.
-    fn run_atomically(&mut self, edit: impl FnOnce(&mut Self) -> EditResult) -> EditResult {
+    /// Restores the state if the command fails.
+    fn execute_atomically(
+        &mut self,
+        request: &Request,
+        prepared: Option<PreparedRequest>,
+    ) -> EditResult {
         let before = self.clone();
-        edit(self).inspect_err(|_| *self = before)
+        let result = self.execute_command(request, prepared);
+        match result {
+            Ok(()) => self.update_relay_copy(&before, request),
+            Err(_) => *self = before,
+        }
+        result
     }
 
     fn execute_command(
@@ -128,6 +136,7 @@ impl State {
                 return self.voices.record_start(request, start, &self.snapshot);
             }
             Command::AddGuest(guest) => return self.add_guest(request, guest),
+            Command::CopyBacklog(()) => return Ok(()),
             Command::EndVoices(()) => {
                 self.publish_revocation(request);
                 return Ok(());
@@ -140,19 +149,13 @@ impl State {
             }
             Command::RecordAlerts(AlertRecords { records }) => {
                 let events = records.iter().flat_map(|record| self.alerts.merge_record(record));
-                for AlertEvent { actor, time_ms, summary } in events {
-                    let request = Request { actor, time_ms, ..Request::default() };
-                    self.administration_log.append_record(&request, summary);
-                }
+                events.for_each(|event| self.administration_log.append_event(event, request));
                 return Ok(());
             }
             Command::RecordEvacuations(EvacuationUpdates { updates }) => {
                 let events =
                     updates.iter().flat_map(|update| self.evacuations.merge_update(update, true));
-                for AlertEvent { actor, time_ms, summary } in events {
-                    let request = Request { actor, time_ms, ..Request::default() };
-                    self.administration_log.append_record(&request, summary);
-                }
+                events.for_each(|event| self.administration_log.append_event(event, request));
                 return Ok(());
             }
             Command::RecordCertificates(records) => {
@@ -514,7 +517,7 @@ impl State {
 
     /// Installs a snapshot that no audit record leads to.
     pub(super) fn replace_snapshot(&mut self, snapshot: Snapshot) {
-        self.audit.bases.insert(snapshot.revision, snapshot.clone().into());
+        self.audit.bases.insert(snapshot.revision, snapshot.clone().omit_copy().into());
         self.snapshot = snapshot;
     }
 }

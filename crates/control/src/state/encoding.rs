@@ -117,6 +117,8 @@ struct StateRecord {
     evacuations: Vec<EvacuationUpdate>,
     #[prost(message, repeated, tag = 221)]
     site_assets: Vec<SiteAssetRecord>,
+    #[prost(message, optional, tag = 420)]
+    relay_copy: Option<super::relay_copy::StoredRelayCopy>,
 }
 
 /// One more protobuf field of a backup's `StateRecord`, from format 3 on.
@@ -209,6 +211,7 @@ impl State {
                 .filter(|cancellations| *cancellations != CancellationsRecord::default()),
             lineage_restores: self.lineage_restores.values().cloned().collect(),
             rules_version: self.rules_version,
+            relay_copy: self.relay_copy.to_stored(),
             audit_tail: clone_records(&self.audit.tail),
             audit_segments: Vec::new(),
             keys: (&self.results).into(),
@@ -286,6 +289,7 @@ impl State {
             cancellations: record.cancellations.unwrap_or_default().into(),
             lineage_restores: OrdMap::new(),
             rules_version: record.rules_version,
+            relay_copy: record.relay_copy.unwrap_or_default().into(),
             audit: AuditLog::new(segments, record.audit_tail),
             results: record.keys.into(),
             usage: Default::default(),

@@ -40,7 +40,9 @@ impl State {
             user.badge_serial != base_serial && !self.badges.has_badge(user)
         });
         let mut names = Vec::from_iter(users.map(|user| &*user.name));
-        if let user_count @ 1.. = names.len() {
+        if let user_count @ 1.. = names.len()
+            && !self.has_complete_copy()
+        {
             names.truncate(MAX_NAME_COUNT);
             losses
                 .push(format!("the changed badges of {} ({user_count} in all)", names.join(", ")));

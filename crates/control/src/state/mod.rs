@@ -36,6 +36,7 @@ mod provisioning;
 mod rack_tokens;
 mod recording_right;
 mod records;
+mod relay_copy;
 mod replay;
 mod restore;
 mod revocations;
@@ -120,6 +121,7 @@ pub struct State {
     displaced_logs: OrdMap<i64, bytes::Bytes>,
     /// The greatest `Request::rules_version` that was applied; 0 before version 3.
     pub(crate) rules_version: u32,
+    pub(crate) relay_copy: relay_copy::RelayCopy,
     pub audit: AuditLog,
     pub alerts: AlertLog,
     pub administration_log: AdministrationLog,

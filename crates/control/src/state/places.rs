@@ -33,7 +33,7 @@ pub struct PlaceImport {
 
 /// By BSSID.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Places(OrdMap<u64, Arc<Place>>);
+pub struct Places(pub(super) OrdMap<u64, Arc<Place>>);
 
 impl FromIterator<Place> for Places {
     fn from_iter<I: IntoIterator<Item = Place>>(places: I) -> Self {

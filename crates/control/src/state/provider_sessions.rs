@@ -154,6 +154,7 @@ mod tests {
     #[test]
     fn a_rollback_restores_no_right() {
         let mut old = create_state();
+        old.set_copy_key(Default::default());
         let record = build_record(&old, AccessRole::Admin, 0);
         put_record(&mut old, &record);
         let mut new = old.clone();

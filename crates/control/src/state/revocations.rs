@@ -68,9 +68,6 @@ fn collect_edited_rights(state: &State, request: &Request) -> BTreeMap<u64, Edit
     let Principals { accounts, tokens } = &state.principals;
     let edited = match request.command.as_ref().filter(|_| request.has_rule(Rule::ListedRights)) {
         Some(Command::PutAccount(account)) => Some(digest_account_name(&account.name)),
-        Some(Command::PutProviderSession(record)) => {
-            Some(digest_account_name(&record.account.name))
-        }
         Some(Command::UpdateAccount(update)) => Some(digest_account_name(&update.target.name)),
         Some(Command::SetRecordingRight(RecordingRight { actor, .. })) => {
             let name = actor.strip_prefix(TOKEN_ACTOR_PREFIX);
@@ -177,6 +174,12 @@ pub(super) fn build_recovery_update(
     request: &Request,
     is_revocation: bool,
 ) -> RecoveryUpdate {
+    if state.relay_copy.key.is_some() {
+        let has_list = !state.snapshot.recovery.credential_list.is_empty();
+        let (request_digest, credential_list) =
+            (digest_request(request), has_list.then(Bytes::new));
+        return RecoveryUpdate { request_digest, credential_list, ..RecoveryUpdate::default() };
+    }
     let lists_sessions = || !decode_list(&state.snapshot).revoked_sessions.is_empty();
     let (request_digest, needs_list) = match &request.command {
         Some(Command::RedeemEnrolmentToken(redemption)) => {
@@ -198,6 +201,7 @@ pub(super) fn build_recovery_update(
     RecoveryUpdate {
         request_digest,
         credential_list: needs_list.then(|| encode_list(state, request)),
+        ..RecoveryUpdate::default()
     }
 }
 
@@ -295,8 +299,7 @@ pub(super) fn adopt_revocations(state: &mut State, base: &Snapshot) {
     let has_all_requests = iter_requests().any(|(revision, _)| revision == base.revision);
     retain_records(&mut enrolments.tokens, |token| {
         let is_unchanged = |id| base.users.get(&id) == snapshot.users.get(&id);
-        let is_known = has_all_requests
-            || token.rack.is_none() && token.user.map(UserId).is_none_or(is_unchanged);
+        let is_known = has_all_requests || token.user.map(UserId).is_none_or(is_unchanged);
         token.is_redeemed || (is_known && !request_digests.contains(&digest_bytes(&token.hash)))
     });
 

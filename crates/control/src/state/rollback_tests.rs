@@ -12,7 +12,10 @@ use crate::*;
 /// Returns `old` after it has adopted `new` from a relay's deltas, and from a relay's snapshot.
 pub(super) fn adopt_state(old: &State, new: &State) -> [State; 2] {
     let deltas = new.audit.iter().skip(old.audit.iter().count()).map(|record| record.delta.clone());
-    let deltas = Vec::from_iter(deltas);
+    let mut deltas = Vec::from_iter(deltas);
+    let copy_update = new.snapshot.recovery.copy.encode_update(&old.snapshot.recovery.copy);
+    let last = deltas.pop().map(|delta| delta.with_copy_update(copy_update));
+    deltas.extend(last);
     let apply_delta = |snapshot: Snapshot, delta| snapshot.apply_delta(delta).unwrap().snapshot;
     let snapshot = Some(deltas.iter().fold(old.snapshot.clone(), apply_delta).encode().into());
     [Update { deltas, ..Update::default() }, Update { snapshot, ..Update::default() }].map(
@@ -216,6 +219,7 @@ fn own_backup_revives_exactly_the_headsets_that_a_foreign_restore_removed() {
 #[test]
 fn a_rollback_never_returns_uses_to_a_rack_token_or_revives_it() {
     let (mut old, hash) = (create_state(), hash_token("rack"));
+    old.set_copy_key(Default::default());
     let rack = Some(Rack { remaining_count: 2, ..Default::default() });
     let token =
         EnrolmentToken { hash: hash.clone(), rack, expires_at_ms: i64::MAX, ..Default::default() };
@@ -223,7 +227,7 @@ fn a_rollback_never_returns_uses_to_a_rack_token_or_revives_it() {
     let redemption = Redemption { hash: hash.clone(), headset: 1, label: Some("A1".into()) };
     for (command, expected_count) in [
         (build_command(Operation::mute_user("anna")).into(), 1),
-        (Command::RedeemEnrolmentToken(redemption), 0),
+        (Command::RedeemEnrolmentToken(redemption), 1),
         (Command::RevokeEnrolmentToken(hash), 0),
     ] {
         let mut new = old.clone();
@@ -231,6 +235,7 @@ fn a_rollback_never_returns_uses_to_a_rack_token_or_revives_it() {
         assert_eq!(State::decode(&new.encode()).unwrap().enrolments, new.enrolments);
         for state in adopt_state(&old, &new) {
             assert_eq!(state.enrolments.tokens.len(), expected_count, "{command:?}");
+            assert_eq!(state.enrolments.tokens, new.enrolments.tokens);
         }
     }
 }

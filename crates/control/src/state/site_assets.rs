@@ -123,7 +123,7 @@ impl SiteAssetRecord {
 
 /// By the site's folded name.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct SiteAssets(OrdMap<String, Arc<SiteAssetRecord>>);
+pub struct SiteAssets(pub(super) OrdMap<String, Arc<SiteAssetRecord>>);
 
 impl FromIterator<SiteAssetRecord> for SiteAssets {
     fn from_iter<I: IntoIterator<Item = SiteAssetRecord>>(records: I) -> Self {

@@ -18,7 +18,7 @@ pub fn get_browser_user_name(account: &str) -> String {
 #[derive(Clone, PartialEq, Message)]
 pub struct VoiceRecord {
     #[prost(string, tag = 1)]
-    session_id: String,
+    pub(super) session_id: String,
     #[prost(string, tag = 2)]
     account: String,
     #[prost(uint32, tag = 3)]
@@ -43,7 +43,7 @@ impl VoiceRecord {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Voices {
     /// By session id.
-    records: OrdMap<String, VoiceRecord>,
+    pub(super) records: OrdMap<String, VoiceRecord>,
 }
 
 impl FromIterator<VoiceRecord> for Voices {

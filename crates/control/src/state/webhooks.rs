@@ -45,7 +45,7 @@ impl std::fmt::Debug for Webhook {
 
 /// By id.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Webhooks(OrdMap<String, Arc<Webhook>>);
+pub struct Webhooks(pub(super) OrdMap<String, Arc<Webhook>>);
 
 impl FromIterator<Webhook> for Webhooks {
     fn from_iter<I: IntoIterator<Item = Webhook>>(webhooks: I) -> Self {

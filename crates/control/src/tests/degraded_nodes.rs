@@ -158,6 +158,8 @@ fn follower_whose_disk_fails_as_a_checkpoint_arrives_gets_another() {
 fn lagging_follower_refuses_requests_and_retries_add_no_entry() {
     let mut cluster = Cluster::start(3, 1);
     let [leader, follower, _] = cluster.get_roles();
+    // The first request also commits the key of the relays' copy.
+    cluster.add_user(follower, "first");
     cluster.discard =
         Some(Box::new(move |_, to, message| to == follower && message.is_replication()));
     let record_count = cluster.copy_disk(leader).len();

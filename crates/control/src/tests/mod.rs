@@ -11,6 +11,7 @@ mod formats;
 mod known_issues;
 mod large_requests;
 mod mock_relay;
+pub(crate) mod random_commands;
 mod random_faults;
 mod rebuild;
 mod recovery;

@@ -8,7 +8,9 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::{Cluster, build_request};
-use crate::Outcome;
+use super::random_commands::{build_random_command, get_copied_tables};
+use super::rollback::start_with_relays;
+use crate::{Outcome, Request};
 
 /// Any number of nodes reboot, but only a minority at a time has lost data.
 fn run_seed(seed: u64) {
@@ -111,6 +113,42 @@ fn random_damage_loses_no_acknowledged_change() {
         }
     }
     assert!((1..50).contains(&waiting_count), "{waiting_count} of 60 groups wait");
+}
+
+/// Every disk returns to its own earlier copy, several times, and one relay alone has the newest version.
+#[test]
+fn random_rollbacks_of_every_disk_lose_no_record_and_revive_none() {
+    for seed in 0..12 {
+        let (mut rng, count) = (SmallRng::seed_from_u64(seed), [1, 3][seed as usize % 2]);
+        let mut cluster = start_with_relays(count);
+        cluster.add_user(1, "anna");
+        let mut copies = BTreeMap::from_iter((1..=count).map(|id| (id, cluster.copy_disk(id))));
+        for round in 0..3 {
+            for step in 0..25 {
+                let node = rng.random_range(1..=count);
+                let command = build_random_command(&mut rng, cluster.get_node(node).get_state());
+                cluster.execute_request(node, Request::new(format!("{round}-{step}"), command));
+                match rng.random_range(0..20) {
+                    0 => drop(copies.insert(node, cluster.copy_disk(node))),
+                    1 => cluster.update_mock_relay(count + 2, node),
+                    _ => {}
+                }
+            }
+            cluster.wait_until(|cluster| {
+                cluster.update_mock_relay(count + 1, 1);
+                cluster.update_mock_relay(count + 2, 1);
+                !cluster.get_node(1).get_state().relay_copy.has_backlog()
+            });
+            cluster.add_user(1, &format!("user{round}"));
+            cluster.update_mock_relay(count + 1, 1);
+            let expected = get_copied_tables(cluster.get_node(1).get_state());
+            copies.iter().for_each(|(id, disk)| cluster.replace_disk(*id, disk.clone()));
+            cluster.wait_until_converged();
+            let state = cluster.get_node(1).get_state();
+            assert_eq!(get_copied_tables(state), expected, "seed {seed}");
+            assert_eq!(state.iter_recent_losses(0).count(), 0, "seed {seed}");
+        }
+    }
 }
 
 fn heal_faults(cluster: &mut Cluster) {

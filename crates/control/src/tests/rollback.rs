@@ -11,7 +11,7 @@ use super::cluster::{Cluster, build_add_node, build_request};
 use crate::{Command, Outcome, Request, create_genesis_from_backup};
 
 /// The two relays have the ids after the control nodes'.
-fn start_with_relays(control_count: u32) -> Cluster {
+pub(super) fn start_with_relays(control_count: u32) -> Cluster {
     let mut cluster = Cluster::start(control_count, 1);
     let relays = [control_count + 1, control_count + 2];
     relays.iter().for_each(|id| cluster.commit_operation(1, build_add_node(*id, Role::Relay)));
@@ -417,7 +417,7 @@ fn reboot_does_not_wait_for_an_unenrolled_relay_of_the_previous_release_with_no_
 }
 
 #[test]
-fn rollback_reports_a_lost_token_once_and_a_reboot_reports_nothing() {
+fn rollback_reports_a_lost_record_once_and_a_reboot_reports_nothing() {
     let count_losses = |cluster: &mut Cluster| {
         cluster.wait_until_converged();
         cluster.get_node(1).get_state().iter_recent_losses(2000).count()
@@ -425,19 +425,18 @@ fn rollback_reports_a_lost_token_once_and_a_reboot_reports_nothing() {
     for has_later_version in [false, true] {
         let mut cluster = start_with_relays(1);
         let old_disk = cluster.copy_disk(1);
-        let token =
-            crate::Token { hash: crate::hash_token("t"), name: "t".into(), ..Default::default() };
-        commit_command(&mut cluster, "token", Command::AddToken(token));
+        commit_command(&mut cluster, "note", Command::LogAdministration("note".into()));
         if has_later_version {
-            commit_command(&mut cluster, "list", Command::EndVoices(()));
-            cluster.update_mock_relay(2, 1);
+            add_distributed_user(&mut cluster, "anna");
         }
         cluster.advance_ms(2000);
         cluster.reboot_node(1);
         assert_eq!(count_losses(&mut cluster), 0);
         cluster.replace_disk(1, old_disk);
-        let expected_count = 1 + usize::from(has_later_version);
+        let expected_count = usize::from(!has_later_version);
         assert_eq!(count_losses(&mut cluster), expected_count);
+        let log = cluster.get_node(1).get_state().administration_log.clone();
+        assert_eq!(log.iter().any(|record| record.summary == "note"), has_later_version);
         cluster.reboot_node(1);
         assert_eq!(count_losses(&mut cluster), expected_count);
     }

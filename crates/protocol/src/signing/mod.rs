@@ -16,6 +16,33 @@ pub trait Keyring: std::fmt::Debug + Send + Sync {
     fn sign_message(&self, message: &[u8]) -> Signature;
     /// Returns `None` unless a member of this cluster signed `message`.
     fn find_signer(&self, message: &[u8], signature: &Signature) -> Option<Signer>;
+
+    /// Returns the key that the relays' copy should have in place of `current`, which may be the
+    /// same. Only a control node has one.
+    fn select_copy_key(&self, _current: Option<&CopyKey>) -> Option<CopyKey> {
+        None
+    }
+
+    /// Returns each key that the relays' copy may ever have had.
+    fn collect_copy_keys(&self) -> Vec<CopyKey> {
+        Vec::from_iter(self.select_copy_key(None))
+    }
+}
+
+/// The secret under which control nodes encrypt a [`quayvox_routing::EncryptedCopy`].
+#[derive(Clone, Default, PartialEq)]
+pub struct CopyKey(pub [u8; 32]);
+
+impl CopyKey {
+    pub fn from_slice(bytes: &[u8]) -> Option<Self> {
+        bytes.try_into().ok().map(Self)
+    }
+}
+
+impl std::fmt::Debug for CopyKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("CopyKey")
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quayvox_routing::NodeId;
 use ring::hmac;
 
-use super::{Keyring, Signature, Signer};
+use super::{CopyKey, Keyring, Signature, Signer};
 
 /// Detects altered data and other clusters' data. Its key is no secret, so it stops no forger.
 #[derive(Debug)]
@@ -44,5 +44,10 @@ impl Keyring for SimulatedKeyring {
         let relay = signature.certificate.first_chunk().map(|id| NodeId(u32::from_be_bytes(*id)));
         let signer = relay.map_or(Signer::Authority, Signer::Relay);
         (self.sign_as(signer, message) == *signature).then_some(signer)
+    }
+
+    fn select_copy_key(&self, _current: Option<&CopyKey>) -> Option<CopyKey> {
+        let key = CopyKey::from_slice(hmac::sign(&self.key, b"relay copy").as_ref());
+        key.filter(|_| self.signer == Signer::Authority)
     }
 }

@@ -47,6 +47,7 @@ fn a_peer_can_pass_on_only_what_the_control_group_signed() {
         .map(|user| base.apply_change(&Operation::mute_user(user).into()).unwrap());
     let [revocation, forged_revocation] = [1, 2].map(|byte| {
         base.apply_empty_change(RecoveryUpdate {
+            copy_update: Default::default(),
             credential_list: Some(vec![byte].into()),
             ..Default::default()
         })

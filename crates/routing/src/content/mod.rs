@@ -40,7 +40,12 @@ struct RootRecord {
     requests: Vec<u8>,
     #[prost(bytes, tag = 6)]
     revocations: Vec<u8>,
+    #[prost(bytes, optional, tag = 420)]
+    copy: Option<Vec<u8>>,
 }
+
+/// The copy's ids are random. Those that differ only in this many low bits are one entry of its tree.
+const COPY_BUCKET_BITS: u32 = 50;
 
 /// A snapshot with its Merkle trees. Cloned in constant time.
 #[derive(Clone, Debug)]
@@ -51,6 +56,7 @@ pub struct HashedSnapshot {
     user_tree: MerkleTree,
     channel_tree: MerkleTree,
     request_tree: MerkleTree,
+    copy_tree: MerkleTree,
 }
 
 impl Default for HashedSnapshot {
@@ -76,11 +82,13 @@ impl HashedSnapshot {
             user_tree: MerkleTree::default(),
             channel_tree: MerkleTree::default(),
             request_tree: MerkleTree::default(),
+            copy_tree: MerkleTree::default(),
             snapshot: snapshot.clone(),
         };
         hashed.rehash_users(snapshot.users.keys().copied());
         hashed.rehash_channels(snapshot.channels.keys().copied());
         hashed.rehash_requests(iter_request_keys(&snapshot));
+        hashed.rehash_copy(&EncryptedCopy::default());
         hashed
     }
 
@@ -119,6 +127,7 @@ impl HashedSnapshot {
         let removed_count = self.recovery.request_digests.len().saturating_sub(retained_count);
         let removed = iter_request_keys(self).take(removed_count);
         hashed.rehash_requests(removed.chain(iter_request_keys(&next).rev().take(added_count)));
+        hashed.rehash_copy(&self.recovery.copy);
         hashed
     }
 
@@ -130,6 +139,7 @@ impl HashedSnapshot {
             channels: self.channel_tree.get_root().0.into(),
             requests: self.request_tree.get_root().0.into(),
             revocations: self.revocations_hash.0.into(),
+            copy: (!self.recovery.copy.is_empty()).then(|| self.copy_tree.get_root().0.into()),
         };
         ContentHash::from_data(&root.encode_to_vec())
     }
@@ -158,6 +168,25 @@ impl HashedSnapshot {
             if let Some(channel) = channels.get(&ChannelId(key)) {
                 append_record(&ChannelRecord::without_speakers(channel), buffer);
                 buffer.extend_from_slice(&(channel.speakers.len() as u64).to_be_bytes());
+            }
+        });
+    }
+
+    fn rehash_copy(&mut self, older: &EncryptedCopy) {
+        let copy = &self.snapshot.recovery.copy;
+        let buckets = copy.iter_differences(older).map(|(id, _)| (id >> COPY_BUCKET_BITS) as u32);
+        self.copy_tree.update_keys(buckets, |bucket, buffer| {
+            let first_id = u64::from(bucket) << COPY_BUCKET_BITS;
+            let mut encoded = Vec::new();
+            for (id, value) in
+                copy.iter_entries(first_id..=first_id | ((1 << COPY_BUCKET_BITS) - 1))
+            {
+                encoded.extend([id, value.len() as u64].map(u64::to_be_bytes).as_flattened());
+                encoded.extend_from_slice(value);
+            }
+            if !encoded.is_empty() {
+                buffer.extend_from_slice(&bucket.to_be_bytes());
+                buffer.extend_from_slice(&ContentHash::from_data(&encoded).0);
             }
         });
     }

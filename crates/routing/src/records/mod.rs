@@ -67,6 +67,8 @@ struct SnapshotRecord {
     credential_list: Vec<u8>,
     #[prost(message, repeated, tag = 11)]
     restores: Vec<RestoreRecord>,
+    #[prost(bytes = "bytes", tag = 420)]
+    copy: bytes::Bytes,
 }
 
 const USERS_TAG: u32 = 7;
@@ -81,6 +83,8 @@ struct RecoveryRecord {
     credential_list: Vec<u8>,
     #[prost(message, repeated, tag = 11)]
     restores: Vec<RestoreRecord>,
+    #[prost(bytes = "bytes", tag = 420)]
+    copy: bytes::Bytes,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -263,6 +267,7 @@ impl Snapshot {
             request_digests: self.recovery.request_digests.iter().copied().collect(),
             credential_list: self.recovery.credential_list.to_vec(),
             restores: restores.collect(),
+            copy: self.recovery.copy.encode(),
         };
         recovery.encode_raw(&mut bytes);
         bytes
@@ -286,6 +291,7 @@ impl Snapshot {
                 request_digests: record.request_digests.into(),
                 replaced_revisions: restores.collect(),
                 credential_list: record.credential_list.into(),
+                copy: EncryptedCopy::decode(&record.copy),
             },
             ..Self::default()
         };

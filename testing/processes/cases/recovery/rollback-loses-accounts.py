@@ -1,70 +1,73 @@
-"""Acknowledged accounts, tokens, schedules and badges must survive old disks on a control
-majority, or the group must wait.
+"""Acknowledged accounts, tokens, schedules, badges and webhooks must survive old disks on a control
+majority, and a revoked token or a replaced password must not return.
 
-All three disks roll back. --majority rolls back two; --control rolls back one."""
+All three disks roll back. --majority rolls back two; --control rolls back one. With --rotation, the
+CA is replaced after the disks' time, so the relays' copy has a key that no disk holds."""
 
 import json
-import shutil
 import sys
 import time
 
-from testbed import CONTROLS, PASSWORD, format_time, run_scenario, wait_until
+from testbed import PASSWORD, format_time, run_scenario, wait_until
+from testbed.webhook_receiver import WebhookReceiver
+
+NEW_PASSWORD = "another-" + PASSWORD
 
 
 def run_rollback(cluster, is_control):
     cluster.start_cluster(channels=["Gang 1"])
-    ctl, names = cluster.run_ctl, CONTROLS
+    ctl = cluster.run_ctl
     cluster.add_member("Anna", "Gang 1")
+    ctl("user", "revoke", "Anna")
+    ctl("account", "add", "jens", "--role", "viewer", standard_input=PASSWORD)
+    ctl("token", "add", "retired", "--role", "admin")
+    for node in cluster.controls:
+        node.save_disk("old")
+    if "--rotation" in sys.argv:
+        ctl("ca", "rotate")
     ctl("device", "add", "A17", "--site", "north")
     ctl("device", "credentials", "A17", "--output", "A17.json")
-    for name in names:
-        cluster.stop_node(name)
-        shutil.copytree(
-            cluster.directory / "port" / name / "data", cluster.directory / f"old-{name}"
-        )
-        cluster.start_node(name)
-    assert cluster.try_changes("Gang 2")
     ctl("account", "add", "mette", "--role", "dispatcher", standard_input=PASSWORD)
+    ctl("account", "update", "jens", "--new-password", standard_input=NEW_PASSWORD)
     ctl("token", "add", "planning", "--role", "dispatcher")
-    ctl(
-        "schedule",
-        "add",
-        "-",
-        "--at",
-        format_time(time.time() + 3600),
-        "--description",
-        "night shift",
-        standard_input=json.dumps({"operations": [{"op": "mute", "user": "Anna"}]}),
-    )
+    ctl("token", "revoke", "retired")
+    schedule = json.dumps({"operations": [{"op": "mute", "user": "Anna"}]})
+    options = ["--at", format_time(time.time() + 3600), "--description", "night shift"]
+    ctl("schedule", "add", "-", *options, standard_input=schedule)
+    receiver = WebhookReceiver(cluster)
     ctl("user", "update", "Anna", "--badge", "0A0A0A0A", "--wait")
-    time.sleep(2)
-    for name in names:
-        cluster.stop_node(name)
-    for name in names[: 1 if is_control else 2 if "--majority" in sys.argv else 3]:
-        cluster.nodes[name].erase_disk()
-        shutil.copytree(
-            cluster.directory / f"old-{name}", cluster.directory / "port" / name / "data"
-        )
-    for name in names:
-        cluster.start_node(name)
-    if not cluster.try_changes("Gang 3"):
-        return None
-    assert "Gang 2" in ctl("channel", "list").stdout, "the routes were not recovered"
+    for node in cluster.controls:
+        node.kill_process()
+    old_count = 1 if is_control else 2 if "--majority" in sys.argv else 3
+    for index, node in enumerate(cluster.controls):
+        node.start_process("old" if index < old_count else "intact")
+    if not wait_until(lambda: cluster.try_ctl("channel", "add", "Gang 2").returncode == 0, 60):
+        return "changes are refused 60 s after the rollback"
     device = cluster.start_headset("A17", "off", waits_until_ready=False)
-    time.sleep(3)
-    device.run_command("sign-in 0A0A0A0A")
-    survivors = {
-        "account": "mette" in ctl("account", "list").stdout,
-        "token": "planning" in ctl("token", "list").stdout,
+
+    def has_signed_in():
+        device.run_command("sign-in 0A0A0A0A")
+        return wait_until(lambda: "Anna" in ctl("device", "list").stdout, 2)
+
+    def accepts_password(name, password):
+        body = {"name": name, "password": password.strip()}
+        return cluster.api.send_request(cluster.controls[0], "/v1/session", body, 30)[0] == 200
+
+    tokens = ctl("token", "list").stdout
+    checks = {
+        "account": accepts_password("mette", PASSWORD),
+        "new password": accepts_password("jens", NEW_PASSWORD),
+        "end of the old password": not accepts_password("jens", PASSWORD),
+        "token": "planning" in tokens,
+        "revocation": "retired" not in tokens,
         "schedule": "night shift" in ctl("schedule", "list").stdout,
-        "badge": bool(wait_until(lambda: "Anna" in ctl("device", "list").stdout, 4)),
+        "webhook": receiver.id in ctl("webhook", "list").stdout,
+        "badge": wait_until(has_signed_in, 20),
+        "administration record": 'account "mette"' in ctl("audit", "--administration").stdout,
+        "clean status": "data_lost" not in cluster.get_problem_kinds(),
     }
-    print("problems:", cluster.get_json("status")["problems"])
-    ctl("audit", "--administration")
-    lost_kinds = [kind for kind, has_survived in survivors.items() if not has_survived]
-    return (
-        lost_kinds and f"the group resumed with no operator, and lost the acknowledged {lost_kinds}"
-    )
+    lost = [name for name, has_survived in checks.items() if not has_survived]
+    return lost and f"the group resumed with no operator, and lost: {lost}"
 
 
 run_scenario(run_rollback)

@@ -1,10 +1,10 @@
-"""A rollback of every control disk loses an account, and no later version exists. The status
-must report that, once. --control reboots the nodes on their own disks."""
+"""A rollback of every control disk loses an administration record that no version follows.
+The status must report that, once. --control reboots the nodes on their own disks."""
 
 import shutil
 import time
 
-from testbed import CONTROLS, PASSWORD, run_scenario, wait_until
+from testbed import CONTROLS, run_scenario, wait_until
 
 
 def run_rollback(cluster, is_control):
@@ -24,17 +24,19 @@ def run_rollback(cluster, is_control):
 
     cluster.add_member("Anna", "Gang 1")
     reboot_nodes("old", "old")
-    cluster.run_ctl("account", "add", "mette", "--role", "viewer", standard_input=PASSWORD)
+    (cluster.directory / "same.csv").write_text("Name,Channel\nAnna,Gang 1\n")
+    cluster.run_ctl("roster", "apply", "same.csv")
     time.sleep(3)
     reboot_nodes("new", "new" if is_control else "old")
     reboot_nodes("last", "last")
-    is_lost = "mette" not in cluster.run_ctl("account", "list").stdout
+    is_lost = "changes nothing" not in cluster.run_ctl("audit", "--administration").stdout
+    assert is_lost != is_control
     kinds = [problem["kind"] for problem in cluster.get_json("status")["problems"]]
     record_count = cluster.run_ctl("audit", "--administration").stdout.count(
         "lost with the control disks"
     )
     if ("data_lost" in kinds, record_count) != (is_lost, int(is_lost)):
-        return f"the account is lost: {is_lost}; problems: {kinds}; loss records: {record_count}"
+        return f"the record is lost: {is_lost}; problems: {kinds}; loss records: {record_count}"
 
 
 run_scenario(run_rollback)

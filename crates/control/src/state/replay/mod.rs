@@ -63,14 +63,16 @@ pub(crate) enum Rule {
     PatchSplits,
     /// A restore is a change, which leaves schedules alone. This ends `CancellationRecords`.
     OrdinaryRestores,
+    /// Relays hold an encrypted copy of the tables, in place of a list of digests.
+    RelayCopy,
 }
 
 impl Rule {
-    fn get_first_version(self) -> u32 {
+    pub(super) fn get_first_version(self) -> u32 {
         use Rule::*;
         match self {
             DurableRevocations => 1,
-            OrdinaryRestores | PatchSplits => 4,
+            OrdinaryRestores | PatchSplits | RelayCopy => 4,
             Origins | AccountVersions | SessionDigests | ScheduleOwnership => 2,
             CurrentCommands | LoggedSites | CancellationRecords | ExemptSizing | PatchInverses
             | ExactSiteLimits | AuditMarks | ExplicitRoleChanges | ListedRights | ScheduleOrder => {

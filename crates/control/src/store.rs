@@ -57,6 +57,9 @@ pub(crate) struct Metadata {
     /// Of control nodes that were restored elsewhere, until the topology has them.
     #[prost(message, repeated, tag = 9)]
     pub new_addresses: Vec<NodeAddress>,
+    /// Something has shown a disk to be old, and the group has not resumed since.
+    #[prost(bool, tag = 420)]
+    pub has_rollback_sign: bool,
 }
 
 impl Metadata {

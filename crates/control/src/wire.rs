@@ -141,9 +141,9 @@ pub(crate) struct Heartbeat {
     /// The last ended term that the sender's process led, and its commit index at that end.
     #[prost(message, optional, tag = 25)]
     pub final_commit: Option<LogPosition>,
-    /// The sender started on a copy of a data directory, and the group has not resumed since.
+    /// See `Metadata::has_rollback_sign`.
     #[prost(bool, tag = 45)]
-    pub has_copied_disk: bool,
+    pub has_rollback_sign: bool,
     #[prost(message, optional, tag = 60)]
     pub software_version: Option<quayvox_protocol::access::SoftwareVersion>,
 }

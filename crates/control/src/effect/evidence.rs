@@ -176,6 +176,11 @@ impl Evidence {
         }
     }
 
+    /// Returns the newest revision of a view that a headset has presented to a relay.
+    pub(crate) fn find_newest_view(&self) -> Option<Revision> {
+        self.headsets.values().filter_map(|headset| headset.applied).max()
+    }
+
     fn edit_headset(&mut self, key: HeadsetKey) -> &mut HeadsetEvidence {
         std::sync::Arc::make_mut(self.headsets.entry(key).or_default())
     }

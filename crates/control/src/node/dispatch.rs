@@ -172,14 +172,18 @@ impl Control {
         self.announce_changes();
     }
 
-    /// The wait for relays times out only while every voter has its original disk.
+    /// The wait for relays times out only while no voter has a sign of a rollback. Each stores the
+    /// sign, so neither a new leader nor a restart loses it.
     fn time_verification(&mut self) {
-        let is_unverified = self.consensus.get_store().is_unverified();
-        self.recovery.has_copied_disk &= self.is_recovering() || is_unverified;
+        let (is_recovering, store) = (self.is_recovering(), self.consensus.get_store_mut());
+        let is_unverified = store.is_unverified();
         let mut heartbeats = self.peers.iter_heartbeats(self.now);
-        let has_copied_disk =
-            self.recovery.has_copied_disk || heartbeats.any(|(_, peer)| peer.has_copied_disk);
-        if self.is_recovering() || !is_unverified || has_copied_disk {
+        let has_sign = &mut store.metadata.has_rollback_sign;
+        if !is_recovering {
+            *has_sign =
+                is_unverified && (*has_sign || heartbeats.any(|(_, peer)| peer.has_rollback_sign));
+        }
+        if is_recovering || !is_unverified || *has_sign {
             self.verification_started_at = self.now;
         }
     }

@@ -88,7 +88,7 @@ pub struct Control {
     next_tick_at: LocalTime,
     /// When there last was a leader, or a relay heard a control node that this one did not.
     majority_seen_at: LocalTime,
-    /// The last tick at which this node was recovering, awaited no relay, or knew of a copied disk.
+    /// The last tick at which this node was recovering, awaited no relay, or had a sign of a rollback.
     verification_started_at: LocalTime,
     consensus: Consensus,
     recovery: Recovery,

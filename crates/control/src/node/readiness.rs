@@ -101,7 +101,7 @@ impl<'a> Readiness<'a> {
             has_witness: self.expulsion.has_direct_witness,
             relay_contact: None,
             final_commit: None,
-            has_copied_disk: self.recovery.has_copied_disk,
+            has_rollback_sign: self.consensus.get_store().metadata.has_rollback_sign,
             software_version: Some(quayvox_protocol::access::SoftwareVersion::CURRENT),
             rules_version: crate::RULES_VERSION,
             wall_clock_ms,

@@ -45,7 +45,7 @@ pub(super) struct Recovery {
     pub needs_confirmation: bool,
     pub has_found_damage: bool,
     pub has_damaged_files: bool,
-    /// See `Heartbeat::has_copied_disk`.
+    /// The node started on a copy of a data directory, and has not been current since.
     pub has_copied_disk: bool,
 }
 
@@ -258,6 +258,8 @@ impl Recovery {
         // The leader's checkpoint may have replaced the backup.
         self.backup = store.compute_backup_id();
         (store.metadata.has_lost_data, store.metadata.lost_segment_count) = (false, 0);
+        // The disk counts as an original after this write.
+        store.metadata.has_rollback_sign |= std::mem::take(&mut self.has_copied_disk);
         consensus.write_metadata();
         true
     }

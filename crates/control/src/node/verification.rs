@@ -62,8 +62,6 @@ pub(super) struct Verification {
     /// The polled nodes are no majority of the control nodes in those routes.
     needs_rebuild: bool,
     is_checking_update: bool,
-    /// A relay has been ahead of the log.
-    has_found_newer_relay: bool,
     /// Relays whose routes failed verification, with the revision that they reported.
     refused: BTreeMap<NodeId, (Revision, VerifyUpdateError)>,
     rejection_fetches: BTreeMap<NodeId, RejectionFetch>,
@@ -186,8 +184,7 @@ impl Verification {
             self.refused.retain(|_, (_, error)| *error != VerifyUpdateError::Unsigned);
         }
         if self.fetch_routes(now, revision, relays) {
-            self.has_found_newer_relay = true;
-            return;
+            return consensus.get_store_mut().metadata.has_rollback_sign = true;
         }
         let (confirmed, unconfirmed): (Vec<_>, Vec<_>) = iter_enrolled_relays(store)
             .partition(|relay| self.confirmed_relays.contains(&relay.id));
@@ -198,7 +195,8 @@ impl Verification {
             .all(|relay| self.is_first_start(store) && sites.contains(&relay.site));
         let may_resume = wait_duration >= RELAY_TIMEOUT
             && confirmed.len() >= unconfirmed.len()
-            && self.has_no_sign_of_rollback(store);
+            && self.has_no_sign_of_rollback(store)
+            && relays.evidence.find_newest_view() <= Some(revision);
         let membership = Membership { now, consensus, peers };
         if !has_all_relays && self.has_unreachable_newer_relay(revision, contact, membership) {
             // A confirmation that stayed could take effect much later, unattended.
@@ -258,7 +256,7 @@ impl Verification {
         let known_time_ms = store.state.administration_log.get_max_time_ms();
         store.state.rules_version >= RULES_VERSION
             && get_open_fence(store).is_none()
-            && !self.has_found_newer_relay
+            && !store.metadata.has_rollback_sign
             && self.rejections.is_empty()
             && self.administration_time_ms.is_some_and(|time_ms| time_ms <= known_time_ms)
     }

@@ -1,9 +1,9 @@
 //! A group whose disks may all be old gives no version twice.
 
 use quayvox_protocol::distribution::{
-    ControlToRelay, DiscardedRoutes, RelayReport, RelayToControl,
+    ControlToRelay, DiscardedRoutes, RelayReport, RelayToControl, SessionReport, SessionReports,
 };
-use quayvox_protocol::storage::Entries;
+use quayvox_protocol::storage::{DiskState, Entries};
 use quayvox_routing::operation::RemoveNode;
 use quayvox_routing::{NodeId, Role};
 
@@ -169,6 +169,86 @@ fn reboot_with_one_copied_disk_waits_for_the_dead_relay() {
         (1..=3).for_each(|node| cluster.reboot_node(node));
         cluster.advance_ms(60_000);
         assert_refuses_changes(&mut cluster, 1);
+    }
+}
+
+#[test]
+fn sign_of_a_rollback_outlasts_a_new_leader_a_restart_and_a_reboot() {
+    type Disturbance = fn(&mut Cluster);
+    let disturbances: [Disturbance; 3] = [
+        |cluster| {
+            let leader = (1..=3).find(|node| cluster.get_node(*node).is_leader());
+            cluster.crash_node(leader.unwrap());
+        },
+        |cluster| (1..=3).for_each(|node| cluster.start_node(node)),
+        |cluster| (1..=3).for_each(|node| cluster.reboot_node(node)),
+    ];
+    for (index, disturb) in disturbances.into_iter().enumerate() {
+        // Node 0 stands for no copied disk, and a running relay that is ahead.
+        for copied_node in 0..=3 {
+            let mut cluster = start_with_dead_relay();
+            let old_disks = [1, 2, 3].map(|node| (node, cluster.copy_disk(node)));
+            if copied_node == 0 {
+                add_distributed_user(&mut cluster, "bo");
+            }
+            cluster.add_user(1, "anna");
+            cluster.update_mock_relay(4, 1);
+            for (node, entries) in old_disks {
+                let is_copy = node == copied_node;
+                cluster.get_host(node).disk = DiskState { entries, is_copy, ..Default::default() };
+                cluster.start_node(node);
+            }
+            cluster.advance_ms(5000);
+            (1..=3).for_each(|node| cluster.get_host(node).disk.is_copy = false);
+            disturb(&mut cluster);
+            cluster.advance_ms(35_000);
+            cluster.set_reachable_controls(4, &[1, 2, 3]);
+            let leader = cluster.wait_until_converged()[0];
+            assert!(cluster.has_user(leader, "anna"), "disturbance {index}, node {copied_node}");
+        }
+    }
+}
+
+#[test]
+fn sign_of_a_rollback_ends_with_its_recovery() {
+    let mut cluster = start_with_relays(3);
+    let old_disks = [1, 2, 3].map(|node| (node, cluster.copy_disk(node)));
+    add_distributed_user(&mut cluster, "anna");
+    old_disks.into_iter().for_each(|(node, disk)| cluster.replace_disk(node, disk));
+    cluster.wait_until_converged();
+    cluster.advance_ms(2000);
+    cluster.set_reachable_controls(4, &[]);
+    (1..=3).for_each(|node| cluster.reboot_node(node));
+    cluster.advance_ms(30_000);
+    assert!(cluster.get_node(1).is_ready());
+}
+
+#[test]
+fn headset_that_holds_a_lost_version_keeps_the_group_waiting_for_the_dead_relay() {
+    for is_rolled_back in [false, true] {
+        let mut cluster = start_with_dead_relay();
+        let old_disks = [1, 2, 3].map(|node| (node, cluster.copy_disk(node)));
+        cluster.add_user(1, "anna");
+        cluster.update_mock_relay(4, 1);
+        let applied = Some(cluster.get_node(1).get_status().revision.into());
+        for (node, old_disk) in old_disks {
+            cluster.replace_disk(
+                node,
+                if is_rolled_back { old_disk } else { cluster.copy_disk(node) },
+            );
+        }
+        cluster.advance_ms(5000);
+        let session =
+            SessionReport { is_attached: true, is_reachable: true, applied, ..Default::default() };
+        for (node, connection) in cluster.mock_relays[&5].connections.clone() {
+            let reports = SessionReports { sessions: vec![session], ..Default::default() };
+            cluster.deliver_relay_message(node, connection, RelayToControl::Sessions(reports));
+        }
+        cluster.advance_ms(30_000);
+        assert_eq!(cluster.get_node(1).is_ready(), !is_rolled_back);
+        cluster.set_reachable_controls(4, &[1, 2, 3]);
+        cluster.wait_until_converged();
+        assert!(cluster.has_user(1, "anna"));
     }
 }
 

@@ -11,6 +11,9 @@ use super::store::Store;
 const KEY: &[u8] = b"discarded";
 /// In bytes.
 const MAX_DESCRIBED_DELTA_SIZE: usize = 64 << 10;
+/// A relay cannot read what a version with no operations did.
+const EMPTY_CHANGE_SUMMARY: &str =
+    "edits of accounts, tokens or schedules, among which may be a revocation to repeat";
 
 #[derive(Message)]
 pub(super) struct UnrecordedLosses {
@@ -37,10 +40,12 @@ impl UnrecordedLosses {
         let last_kept = successor.find_lineage_end(head);
         let deltas = log.collect_newest(head, MAX_DESCRIBED_DELTA_SIZE);
         let lost = deltas.iter().filter(|delta| Some(delta.get_revision()) > last_kept);
-        let operations = lost
-            .filter_map(|delta| delta.decode_change().ok())
-            .flat_map(|change| change.operations);
-        let summary = Vec::from_iter(operations.map(|operation| describe_operation(&operation)));
+        let changes = Vec::from_iter(lost.filter_map(|delta| delta.decode_change().ok()));
+        let has_empty_change = changes.iter().any(|change| change.operations.is_empty());
+        let operations = changes.iter().flat_map(|change| &change.operations);
+        let credentials = has_empty_change.then(|| EMPTY_CHANGE_SUMMARY.into());
+        let summary =
+            Vec::from_iter(credentials.into_iter().chain(operations.map(describe_operation)));
         let summary =
             summary.join(", ").chars().take(DiscardedRoutes::MAX_SUMMARY_LENGTH).collect();
         tracing::error!(summary, "discarding {head}, which {} lacks", successor.revision);

@@ -35,11 +35,21 @@ The key is in backups. Without it, a group that starts from a backup could not w
 Versions apply in order, so a 5 MB plan in a delta would hold a mute back for 20 s on a line of 2 Mbit/s. Records that grant or end access are small, and always go at once. Any other edit of over 32 KiB
 enters a backlog, which the leader sends in empty versions of at most 32 KiB, with at most four that a relay has not confirmed. A schedule is two records for that reason: its cancellation must not wait for its roster.
 
+`measure_copy_cost`, with 90,000 users:
+
+| Request | Its delta |
+| --- | --- |
+| A mute, before and after 90,000 badges | 61 and 62 bytes |
+| 90,000 badges | 1.70 MB, of which the copy is under 200 bytes; then 165 batches, and a copy of 5.4 MB |
+| One more badge | 135 bytes |
+
+A relay that needs a whole snapshot now also gets the copy, which is why that has a limit of 32 MiB.
+
 Until a backlog has ended, a rollback can lose its part; the header of the copy says so, and the loss is reported. The disks' own records then stay, unless they grant access.
 
 ## What stays of the digests
 
-`revocations.rs` cannot be deleted. Its lists are part of revisions that 0.2.1 signed, a log must replay to the same bytes, and a group that still has a node of 0.2.1 must keep writing them. It is frozen, has
+`replay/credential_list.rs` cannot be deleted. Its lists are part of revisions that 0.2.1 signed, a log must replay to the same bytes, and a group that still has a node of 0.2.1 must keep writing them. It is frozen, has
 lost the cases for records of 0.3.0, and runs only while the state has no key.
 
 ## Failures

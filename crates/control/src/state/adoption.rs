@@ -3,8 +3,9 @@
 use quayvox_protocol::distribution::Update;
 use quayvox_routing::{Lineage, NodeId, Revision, Snapshot};
 
+use super::relay_copy::build_recovery_update;
 use super::replay::ADOPTION_RULES_VERSION;
-use super::revocations::{adopt_revocations, build_recovery_update};
+use super::replay::credential_list::adopt_revocations;
 use crate::*;
 
 impl State {

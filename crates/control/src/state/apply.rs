@@ -13,8 +13,8 @@ use super::digests::{compute_fingerprint, digest_key};
 use super::enrolments::build_revocations;
 use super::inverse::InverseParts;
 use super::keys::KeyResult;
+use super::relay_copy::build_recovery_update;
 use super::replay;
-use super::revocations::build_recovery_update;
 use super::validation::{reject_as_invalid, reject_as_missing};
 use crate::*;
 

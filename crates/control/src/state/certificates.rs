@@ -8,7 +8,7 @@ use prost::Message;
 use quayvox_protocol::transport::Identity;
 use quayvox_routing::{HeadsetId, NodeId, Snapshot, UserId};
 
-use super::revocations::retain_records;
+use super::records::retain_records;
 
 /// Each retry of a request for credentials issues another key for the same headset.
 const MAX_KEY_COUNT: usize = 8;

@@ -11,7 +11,7 @@ use quayvox_routing::{
 };
 
 use super::changes::{SiteLimit, reject_enrolment};
-use super::revocations::retain_records;
+use super::records::retain_records;
 use super::validation::{check_limit, reject_as_invalid};
 use crate::*;
 

@@ -1,6 +1,6 @@
 //! What a rollback has lost for good, and its record in the administration log.
 
-use super::revocations::count_missing_credentials;
+use super::replay::credential_list::count_missing_credentials;
 use crate::{AdministrationRecord, RECOVERY_ACTOR, State};
 
 const SUMMARY_PREFIX: &str = "lost with the control disks: ";

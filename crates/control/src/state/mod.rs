@@ -39,7 +39,6 @@ mod records;
 mod relay_copy;
 mod replay;
 mod restore;
-mod revocations;
 #[cfg(test)]
 mod rights_tests;
 #[cfg(test)]

@@ -11,7 +11,7 @@ use quayvox_routing::{Applied, PreparedChange, Usage, Version};
 use super::changes::{check_losses, check_sites};
 use super::inverse::InverseParts;
 use super::merge::rebase_remainder;
-use super::revocations::build_recovery_update;
+use super::relay_copy::build_recovery_update;
 use crate::*;
 
 pub struct PreparedRequest {

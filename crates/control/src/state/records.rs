@@ -1,6 +1,9 @@
 //! The records of the replicated state. Times are Unix times.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use imbl::OrdMap;
 use prost::{Enumeration, Message};
 use quayvox_protocol::access::WireRevision;
 use quayvox_routing::{Delta, Revision};
@@ -13,6 +16,14 @@ pub const UNDO_INTENT_PREFIX: &str = "undo ";
 /// Returns the SHA-256 hash under which the token `text` is stored.
 pub fn hash_token(text: &str) -> Bytes {
     Bytes::copy_from_slice(ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref())
+}
+
+pub(super) fn retain_records<K: Ord + Clone, V>(
+    records: &mut OrdMap<K, Arc<V>>,
+    is_retained: impl Fn(&V) -> bool,
+) {
+    *records =
+        std::mem::take(records).into_iter().filter(|(_, value)| is_retained(value)).collect();
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enumeration)]

@@ -4,8 +4,8 @@ use quayvox_protocol::distribution::Update;
 use quayvox_routing::operation::*;
 use quayvox_routing::{HeadsetId, Snapshot};
 
+use super::replay::credential_list::DISABLED_PASSWORD_HASH;
 use super::restore::tests::restore_state;
-use super::revocations::DISABLED_PASSWORD_HASH;
 use super::tests::{apply_command, build_command, create_state};
 use crate::*;
 

@@ -182,7 +182,7 @@ impl SiteAssets {
             return Err(RejectionKind::Forbidden.with_message(message));
         }
         let edit = command.edit.as_ref().ok_or_else(|| reject_as_invalid("edit is missing"))?;
-        super::revocations::retain_records(&mut self.0, |record| {
+        super::records::retain_records(&mut self.0, |record| {
             topology.find_site(&record.site).is_some()
         });
         let record = Arc::make_mut(self.0.entry(fold_name(&site.name)).or_default());

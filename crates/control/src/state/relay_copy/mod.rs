@@ -16,11 +16,12 @@ use bytes::Bytes;
 use imbl::OrdSet;
 use prost::Message;
 use quayvox_protocol::signing::{CopyKey, Keyring};
-use quayvox_routing::{Delta, EncryptedCopy, Snapshot};
+use quayvox_routing::{Delta, EncryptedCopy, RecoveryUpdate, Snapshot};
 
 use self::cipher::{ACCESS_BIT, CopyCipher, get_part_id};
 use self::tables::{Edit, Tables, collect_edits};
-use super::revocations::build_recovery_update;
+use super::digests::digest_request;
+use super::replay::credential_list::build_listing_update;
 use crate::*;
 
 /// In bytes: what one version carries of one request's edits, of waiting ones, or of the backlog.
@@ -51,10 +52,24 @@ impl CopyCipher {
     }
 }
 
+/// Returns what relays store with the version of `request`, besides the copy's entries.
+pub(super) fn build_recovery_update(
+    state: &State,
+    request: &Request,
+    is_revocation: bool,
+) -> RecoveryUpdate {
+    if state.relay_copy.key.is_none() {
+        return build_listing_update(state, request, is_revocation);
+    }
+    let has_list = !state.snapshot.recovery.credential_list.is_empty();
+    let (request_digest, credential_list) = (digest_request(request), has_list.then(Bytes::new));
+    RecoveryUpdate { request_digest, credential_list, ..RecoveryUpdate::default() }
+}
+
 /// What the snapshot's copy does not have yet.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct RelayCopy {
-    /// `None` until every node implements the copy. Relays then hold the digests of `revocations`.
+    /// `None` until every node implements the copy. Relays then hold `replay::credential_list`.
     pub key: Option<CopyKey>,
     /// For the next version. An empty value removes its entry.
     waiting: EncryptedCopy,
@@ -247,11 +262,6 @@ impl State {
 
     pub(super) fn has_complete_copy(&self) -> bool {
         decode_header(&self.snapshot.recovery.copy).is_some_and(|header| !header.is_incomplete)
-    }
-
-    /// For a backup that is only read, and starts no disk.
-    pub fn omit_relay_copy(&mut self) {
-        (self.relay_copy, self.snapshot.recovery.copy) = Default::default();
     }
 
     /// Makes this copy of the state authenticate as of the newer `snapshot`. `key` is from

@@ -6,7 +6,7 @@ use crate::state::changes::{
     check_enrolments_and_nodes, check_sites, decode_expected_change, reject_change,
 };
 use crate::state::merge::{check_later_edits, merge_change};
-use crate::state::revocations::build_recovery_update;
+use crate::state::relay_copy::build_recovery_update;
 use crate::*;
 
 /// From this rules version, rights get ids, sites are sized, and limits and later edits are checked.

@@ -16,6 +16,7 @@
 //! may write it only once every node implements it; see `node::upgrade`.
 
 pub(super) mod changes;
+pub(super) mod credential_list;
 pub(super) mod restore;
 
 use std::borrow::Cow;
@@ -63,7 +64,7 @@ pub(crate) enum Rule {
     PatchSplits,
     /// A restore is a change, which leaves schedules alone. This ends `CancellationRecords`.
     OrdinaryRestores,
-    /// Relays hold an encrypted copy of the tables, in place of a list of digests.
+    /// Relays hold an encrypted copy of the tables, in place of [`credential_list`].
     RelayCopy,
 }
 

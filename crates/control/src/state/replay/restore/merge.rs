@@ -6,7 +6,8 @@ use quayvox_routing::{Lineage, SiteId, Snapshot, UserId, Version};
 
 use super::displaced_headsets::DisplacedHeadsets;
 use super::lineage_restores::LineageRestore;
-use crate::state::revocations::{build_recovery_update, retain_records};
+use crate::state::records::retain_records;
+use crate::state::relay_copy::build_recovery_update;
 use crate::state::validation::reject_as_invalid;
 use crate::*;
 

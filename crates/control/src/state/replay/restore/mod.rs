@@ -12,7 +12,7 @@ mod merge;
 mod tests;
 
 use super::Rule;
-use crate::state::revocations::retain_records;
+use crate::state::records::retain_records;
 use crate::state::validation::reject_as_invalid;
 use crate::*;
 use merge::{BackupMerge, BackupRelation};

@@ -1,4 +1,5 @@
-//! Revocations that survive a rollback of every control disk.
+//! How revocations survive a rollback of every control disk while the state has no key for
+//! `relay_copy`: in the logs of releases up to 0.2.1, and during an upgrade from one.
 //!
 //! Each revocation takes a version, whose delta lists the digests of the credentials that remain.
 //! A state that adopts a newer list from a relay drops every credential that the list omits. A
@@ -16,8 +17,9 @@ use quayvox_protocol::access::WireRevision;
 use quayvox_protocol::distribution::Update;
 use quayvox_routing::{RecoveryUpdate, Snapshot, UserId, fold_name};
 
-use super::digests::{digest_bytes, digest_request};
-use super::sessions::ALL_ACCOUNTS;
+use crate::state::digests::{digest_bytes, digest_request};
+use crate::state::records::retain_records;
+use crate::state::sessions::ALL_ACCOUNTS;
 use crate::*;
 
 /// Set in the request digest of a version that ends a session.
@@ -25,7 +27,7 @@ const SESSION_END_BITS: u64 = 0xffff;
 /// The request digest of a version that ends all sessions of an account, without identifying it.
 const ALL_SESSIONS_DIGEST: u64 = u64::MAX;
 /// No password matches it.
-pub(super) const DISABLED_PASSWORD_HASH: &str = "disabled";
+pub(in crate::state) const DISABLED_PASSWORD_HASH: &str = "disabled";
 
 #[derive(Message)]
 struct CredentialList {
@@ -152,14 +154,6 @@ fn iter_digests<K: Ord>(records: &OrdMap<K, Arc<impl Revocable>>) -> impl Iterat
     records.values().filter_map(|record| record.compute_digest())
 }
 
-pub(super) fn retain_records<K: Ord + Clone, V>(
-    records: &mut OrdMap<K, Arc<V>>,
-    is_retained: impl Fn(&V) -> bool,
-) {
-    *records =
-        std::mem::take(records).into_iter().filter(|(_, value)| is_retained(value)).collect();
-}
-
 fn digest_session(id: &str) -> u64 {
     digest_bytes(id.as_bytes()) | SESSION_END_BITS
 }
@@ -169,17 +163,11 @@ fn digest_account_sessions(name: &str) -> u64 {
 }
 
 /// Returns what relays store with the version of `request`.
-pub(super) fn build_recovery_update(
+pub(in crate::state) fn build_listing_update(
     state: &State,
     request: &Request,
     is_revocation: bool,
 ) -> RecoveryUpdate {
-    if state.relay_copy.key.is_some() {
-        let has_list = !state.snapshot.recovery.credential_list.is_empty();
-        let (request_digest, credential_list) =
-            (digest_request(request), has_list.then(Bytes::new));
-        return RecoveryUpdate { request_digest, credential_list, ..RecoveryUpdate::default() };
-    }
     let lists_sessions = || !decode_list(&state.snapshot).revoked_sessions.is_empty();
     let (request_digest, needs_list) = match &request.command {
         Some(Command::RedeemEnrolmentToken(redemption)) => {
@@ -213,7 +201,7 @@ fn iter_credential_digests(state: &State) -> impl Iterator<Item = u64> {
 }
 
 /// Counts the credentials that the routes list as valid, and that `state` lacks.
-pub(super) fn count_missing_credentials(state: &State) -> usize {
+pub(in crate::state) fn count_missing_credentials(state: &State) -> usize {
     let known = BTreeSet::from_iter(iter_credential_digests(state));
     decode_list(&state.snapshot).digests.iter().filter(|digest| !known.contains(digest)).count()
 }
@@ -292,7 +280,7 @@ impl State {
 }
 
 /// Drops what was revoked, changed or used after `base`, the snapshot before an adoption.
-pub(super) fn adopt_revocations(state: &mut State, base: &Snapshot) {
+pub(in crate::state) fn adopt_revocations(state: &mut State, base: &Snapshot) {
     let State { snapshot, principals, sessions, enrolments, schedules, .. } = state;
     let iter_requests = || snapshot.recovery.iter_requests(snapshot.revision);
     let request_digests = BTreeSet::from_iter(iter_requests().map(|(_, digest)| digest));

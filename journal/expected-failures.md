@@ -8,7 +8,7 @@ assertions, so a broken set-up still fails. A deterministic case has `#[should_p
 fixed. A case that depends on the seed runs many seeds inside `allow_failure`, in `testing/simulator/tests/integration/known_issues.rs`. It may also pass,
 because any change of timing redraws the failing seeds; a violation or an invalid run still fails it. `#[ignore]` was rejected, since CI would not run it.
 
-**Rows and tests.** The list of open bugs had grown to 94 rows, and nothing tied a row to a test: 12 rows had none, and 7 of the 23 seed tests failed on no seed, unnoticed.
+**Rows and tests.** The list of open bugs had grown to 94 rows, and nothing tied a row to a test: 11 rows had none, and 7 of the 23 seed tests failed on no seed, unnoticed.
 Now each row names its tests, and a lint compares the two sets. About a quarter of the rows were limits that no design removes, such as those in the table below, or a bound on retention.
 Their sentences moved to the features' pages. Deleting their tests would have lost the proof that each limit is real, and inverting them would have asserted the harm as correct, so they keep failing under
 the mark `known limit:`. A limit that contradicts the text of a promise stays a row.

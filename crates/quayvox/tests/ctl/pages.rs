@@ -134,6 +134,13 @@ fn only_an_admin_allows_pages_on_a_safety_critical_channel() {
 }
 
 #[test]
+#[should_panic(expected = "known issue:")]
+fn only_a_guest_gets_a_name_with_the_guests_suffix() {
+    let output = start_port().run_ctl(&["user", "add", "Ben (guest)"]);
+    assert!(!output.status.success(), "known issue: a person has the name \"Ben (guest)\"");
+}
+
+#[test]
 fn a_guest_has_one_device_and_ends_by_removal_or_expiry_even_across_a_restore() {
     let cluster = start_port();
     let token = add_account(&cluster, "--role dispatcher --site site-0");

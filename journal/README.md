@@ -15,6 +15,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Election timing](control-elections.md)
 - [Recovery of control nodes from old and empty disks](control-recovery.md)
 - [The relays' encrypted copy of accounts and schedules](relay-copy.md)
+- [Ids in schedules, undo and playback](stored-ids.md)
 - [Resuming after a power cut while a relay is dead](resume-without-relays.md)
 - [Control nodes that serve badly, and rebuilding the group](control-rebuild.md)
 - [A restore as an ordinary change](live-restore.md)

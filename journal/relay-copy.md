@@ -56,4 +56,5 @@ lost the cases for records of 0.3.0, and runs only while the state has no key.
 
 - A batch's idempotency key was its log position. After a rollback that position came again, the relay had returned the old key, and the backlog stopped for good. The random rollback test found it.
 - An oversized record that was omitted still counted as a large edit, and pushed its own log record into the backlog.
+- Batches were dated by the leader's own clock. The cluster's time never falls behind the audit log, so one fast host would have run schedules early.
 - Relays report their emergencies again after a rollback, which now duplicated the log records that the copy had returned.

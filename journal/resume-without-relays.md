@@ -45,3 +45,30 @@ before, all changes waited for those relays. A new lineage also sends every rela
 A frame passes only in its own lineage. Only lifts continued a burst across that change, so the first run on two full access points played
 4 to 37% for the next 6 s, until each talker had pressed again. Every burst whose right is unchanged now continues. What remains is one
 gap while the views arrive: 180 ms at the median and 320 at most, or 78% on time for that second (`one-dispatch-change`, seed 1).
+
+## An independent test
+
+It tried to make the group resume although something had shown the disks to be old. That worked in three ways, and each lost the late relay's change:
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A running relay was ahead, and the leader then changed or restarted | Only that leader's memory had the sign. The adoption had removed the evidence | Each voter stores the sign, and its heartbeats pass it on, until the group resumes |
+| A `data_dir` was a copy, and its node restarted during the wait | The node records its new inode once it is current, which is before the relays have answered | The same |
+| A headset that had the change attached to a running relay | Nothing read its revision | The leader does not resume while a headset's view is ahead of the log |
+
+A headset's report is unsigned. A false one can only make the group wait for the missing relay or an operator, as 0.2.1 always did.
+
+## Why the limit stays
+
+A change that only absent nodes hold leaves the running ones exactly as a power cut just before it would. So no rule can resume after that cut and also keep the change, unless an acknowledgement waits for
+half of the relays, which the first table rejects.
+
+Applying the late relay's changes again would not remove the limit either:
+
+- The change would get a second version, and would be missing in between, for as long as the relay is down. Promise 1 allows neither.
+- Both histories allocate ids from one counter, so the lost history's user 41 may be someone else in the new one. Its enrolments, badges and schedules cannot be merged by id, nor safely by name.
+- Where both have changed a user, one must lose. Where only the lost one has, a mute or a move would arrive hours late and unannounced, perhaps in a lift.
+- A relay keeps only its last deltas, and its report is unsigned. It would have to keep the whole discarded snapshot to prove anything.
+
+The report therefore stays, and a dispatcher decides. It now also says when a lost version may have been a revocation, which a relay cannot read. Merging only revocations from a signed discarded snapshot would be
+safe, since they are permanent and conflict with nothing; it is not built.

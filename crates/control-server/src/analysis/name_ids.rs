@@ -1,12 +1,13 @@
 //! Binds each name in stored operations or roster rows to the user or channel that it first denotes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use quayvox_control::{AuditRecord, ScheduledChange};
+use quayvox_control::ScheduledChange;
 use quayvox_routing::*;
 use serde::{Deserialize, Serialize};
 
-use super::name_binding::{NameBinding, Transition};
+use super::former_ids::collect_first_ids;
+use super::later_names::{OpenName, follow_open_names};
 use crate::state::NodeState;
 
 /// The id of a name whose entity has not been created. Real ids start at 1.
@@ -117,9 +118,8 @@ impl NameIds {
     }
 
     /// Binds each of `references` that has no entity to the first one that has since got its name,
-    /// and follows scheduled replacements. A change that was reverted does not count. With
-    /// `creates_unbound`, an unbound name meant a new entity, so an older one is bound only while
-    /// it has that name.
+    /// and follows scheduled replacements. A change that was reverted does not count. See
+    /// [`follow_open_names`] for `creates_unbound`.
     pub fn bind_later_names(
         &mut self,
         state: &NodeState,
@@ -130,31 +130,38 @@ impl NameIds {
             return self.rebind_removed_channels(&state.snapshot, references);
         };
         let references = references.iter().map(|item| (item.build_replacement_key(), *item));
-        let mut bindings =
-            Vec::from_iter(BTreeMap::from_iter(references).into_iter().map(|(key, reference)| {
-                let id = self.get_id(reference).filter(|id| *id != UNCREATED_ID);
-                NameBinding::new(
-                    reference,
-                    id,
-                    self.replacing_schedules.get(&key).map_or(0, Vec::len),
-                )
-            }));
-        bindings.retain(|binding| {
-            binding.accepts_assignment() || binding.find_name(&state.snapshot).is_none()
-        });
-        if bindings.is_empty() {
-            return;
+        let references = BTreeMap::from_iter(references);
+        let mut names = Vec::from_iter(references.iter().filter_map(|(key, reference)| {
+            let id = self.get_id(*reference).filter(|id| *id != UNCREATED_ID);
+            OpenName::new(*reference, id, self.replacing_schedules.get(key).map_or(0, Vec::len))
+        }));
+        if !names.is_empty() {
+            follow_open_names(state, revision, &mut names, creates_unbound);
         }
-        match collect_final_assignments(state, revision, &bindings) {
-            Some(keys) => {
-                let transition = Transition::new(None, &state.snapshot, &state.snapshot);
-                let assigned = bindings.iter_mut().filter(|binding| keys.contains(&binding.key));
-                assigned.for_each(|binding| binding.bind_owner(&transition));
+        for name in names {
+            self.set_id(name.reference, name.select_id().or(self.get_id(name.reference)));
+        }
+        self.follow_former_ids(state, revision);
+    }
+
+    /// Binds each entity that is absent to its other id, if an undo of an earlier release gave it one.
+    fn follow_former_ids(&mut self, state: &NodeState, revision: Revision) {
+        for (kind, ids) in
+            [(EntityKind::User, &mut self.users), (EntityKind::Channel, &mut self.channels)]
+        {
+            let exists = |id: u32| require_entity_name(&state.snapshot, kind, id, "").is_ok();
+            if ids.values().all(|id| exists(*id)) {
+                continue;
             }
-            None => bind_by_replay(state, revision, &mut bindings, creates_unbound),
-        }
-        for binding in bindings.iter().filter(|binding| binding.get_id().is_some()) {
-            self.set_id(binding.reference, binding.get_id());
+            let first_ids = collect_first_ids(state, kind, revision);
+            let existing = first_ids.iter().filter(|(id, _)| exists(**id));
+            let current_ids = BTreeMap::from_iter(existing.map(|(id, first_id)| (first_id, *id)));
+            for id in ids.values_mut().filter(|id| !exists(**id)) {
+                *id = first_ids
+                    .get(id)
+                    .and_then(|first_id| current_ids.get(first_id))
+                    .map_or(*id, |id| *id);
+            }
         }
     }
 
@@ -185,90 +192,6 @@ pub fn translate_schedule_ids(schedule: &mut ScheduledChange, ids: &IdMap, runni
     }
     bound.revision = Some(running.revision);
     schedule.name_ids = serde_json::to_vec(&bound).expect("its keys are strings").into();
-}
-
-/// Returns the unbound names that were assigned after `revision`, together with the other names of
-/// their entities. Returns `None` if the current snapshot does not determine all `bindings`.
-fn collect_final_assignments(
-    state: &NodeState,
-    revision: Revision,
-    bindings: &[NameBinding],
-) -> Option<BTreeSet<NameKey>> {
-    let [unbound, replaced] = [false, true].map(|is_bound| {
-        let bindings = bindings.iter().filter(|binding| {
-            binding.accepts_assignment() && binding.get_id().is_some() == is_bound
-        });
-        BTreeSet::from_iter(bindings.map(|binding| &binding.key))
-    });
-    let has_bound_name = bindings.iter().any(|binding| binding.get_id().is_some());
-    let mut assigned = BTreeSet::new();
-    for record in state.audit.iter_from(revision).filter(|later| later.get_revision() > revision) {
-        let changes = list_name_changes(&record);
-        let may_revert_removal = has_bound_name && record.undone_version.is_some();
-        if record.restored_backup.is_some()
-            || (changes.iter().flatten())
-                .any(|key| may_revert_removal || assigned.contains(key) || replaced.contains(key))
-        {
-            return None;
-        }
-        let changes = changes.into_iter();
-        assigned
-            .extend(changes.filter(|keys| keys.iter().any(|key| unbound.contains(key))).flatten());
-    }
-    (revision.lineage == state.snapshot.revision.lineage).then_some(assigned)
-}
-
-fn bind_by_replay(
-    state: &NodeState,
-    revision: Revision,
-    bindings: &mut [NameBinding],
-    creates_unbound: bool,
-) {
-    let follow_restore = |bindings: &mut [NameBinding], before: &Snapshot, after: &Snapshot| {
-        // A forced recovery keeps the routes and the version.
-        if before.revision.version != after.revision.version {
-            let transition = Transition::new(None, before, after);
-            bindings.iter_mut().for_each(|binding| binding.follow_restore(&transition));
-        }
-    };
-    let mut previous = state.snapshot_cache.rebuild_snapshot(state, revision);
-    let unrelated = previous.clone().filter(|_| creates_unbound);
-    for record in state.audit.iter_from(revision).filter(|later| later.get_revision() > revision) {
-        let base = record.delta.get_base_revision();
-        let before = (previous.clone().filter(|snapshot| snapshot.revision == base))
-            .or_else(|| state.snapshot_cache.rebuild_snapshot(state, base));
-        let Some(before) = before else { return };
-        previous.inspect(|previous| follow_restore(bindings, previous, &before));
-        let Ok(Applied { snapshot, affected, .. }) = before.apply_delta(&record.delta) else {
-            return;
-        };
-        let keys = BTreeSet::from_iter(list_name_changes(&record).concat());
-        if record.restored_backup.is_some() {
-            follow_restore(bindings, &before, &snapshot);
-        } else if !keys.is_empty() {
-            let transition = Transition::new(Some(&record), &before, &snapshot);
-            for binding in &mut *bindings {
-                let is_affected = binding.get_id().is_some_and(|id| match binding.reference.kind {
-                    EntityKind::User => affected.users.binary_search(&UserId(id)).is_ok(),
-                    _ => affected.channels.binary_search(&ChannelId(id)).is_ok(),
-                });
-                if is_affected || record.undone_version.is_some() {
-                    binding.follow_change(&transition, unrelated.as_ref());
-                }
-                if keys.contains(&binding.key) {
-                    binding.bind_owner(&transition);
-                }
-            }
-        }
-        previous = Some(snapshot);
-    }
-    previous.inspect(|previous| follow_restore(bindings, previous, &state.snapshot));
-}
-
-/// Returns [`Operation::list_changed_names`] for each operation of `record`.
-fn list_name_changes(record: &AuditRecord) -> Vec<Vec<NameKey>> {
-    let operations = record.delta.decode_change().unwrap_or_default().operations;
-    operations.iter().map(Operation::list_changed_names).collect()
 }
 
 /// Returns `None` for a site or a node.

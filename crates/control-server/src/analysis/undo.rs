@@ -9,7 +9,7 @@ use quayvox_routing::{
     UserId, UserKind,
 };
 
-use super::name_ids::{NameIds, Reference};
+use super::name_ids::{NameIds, Reference, require_entity_name};
 use super::name_translator::{NameTranslator, affects_names};
 use super::topic_index::{Topic, list_defined_names};
 use super::undo_projection::replay_related_changes;
@@ -22,6 +22,14 @@ pub fn translate_inverse(
     record: &AuditRecord,
     inverse: &mut Vec<Operation>,
 ) -> Result<(), String> {
+    for operation in inverse.iter() {
+        if let Some(id) = operation.get_requested_id()
+            && let Some((kind, ..)) = operation.get_name_change()
+            && let Ok(name) = require_entity_name(&state.snapshot, kind, id, "")
+        {
+            return Err(format!("{kind} {name:?} was added again"));
+        }
+    }
     let references = Reference::collect_from(inverse).into_iter();
     let names = BTreeSet::from_iter(
         references.map(|Reference { kind, name, .. }| NameKey::new(kind, name)),
@@ -347,7 +355,7 @@ impl UndoneChange {
     fn has_user_conflict(&self, id: UserId, later: &Snapshot) -> bool {
         let (Some(after), Some(user)) = (self.after.users.get(&id), later.users.get(&id)) else {
             // The undo omits a browser user who has signed out.
-            return self.after.users.get(&id).is_none_or(|user| user.kind != UserKind::Browser);
+            return self.after.users.get(&id).is_some_and(|user| user.kind != UserKind::Browser);
         };
         let get_membership = |snapshot: &Snapshot, channel: &ChannelId| {
             let channel = snapshot.channels.get(channel)?;

@@ -17,6 +17,7 @@ use quayvox_routing::{
 use super::Answers;
 use super::channel_selector::{ChannelSelector, select_dated_id};
 use super::implicit_channels::{ChannelReader, find_channel_id};
+use crate::analysis::former_ids::collect_first_ids;
 use crate::state::NodeState;
 
 /// A relay that is in contact states a revision within this time after its request.
@@ -146,35 +147,8 @@ fn collect_lineage_origins(state: &NodeState) -> BTreeMap<Lineage, Lineage> {
 
 /// Maps each id that a channel has had to its first, for the undos of removals after `after`.
 fn collect_channel_origins(state: &NodeState, after: Revision) -> BTreeMap<ChannelId, ChannelId> {
-    let mut origins = BTreeMap::new();
-    let rebuild = |revision| state.snapshot_cache.rebuild_snapshot(state, revision);
-    // A later restore returns to the ids of its backup.
-    let restores = state.iter_restores().filter(|(revision, _)| *revision > after);
-    let backups = restores.filter_map(|(revision, _)| state.find_backup_revision(revision));
-    let later = state.audit.iter_from(after).filter_map(|record| record.restored_backup);
-    let after = backups.chain(later.map(Revision::from)).fold(after, Revision::min);
-    for undo in state.audit.iter_from(after) {
-        let Some(version) = undo.undone_version else { continue };
-        let operations = undo.delta.decode_change().unwrap_or_default().operations;
-        let names = Vec::from_iter(operations.iter().filter_map(|operation| match operation {
-            Operation::AddChannel(channel) => Some(&channel.name),
-            _ => None,
-        }));
-        let revision = undo.get_revision();
-        if !names.is_empty()
-            && let Some(before) =
-                rebuild(Revision::new(revision.lineage.0, version.saturating_sub(1)))
-            && let Some(after) = rebuild(revision)
-        {
-            for name in names {
-                if let Some((old, new)) = before.find_channel(name).zip(after.find_channel(name)) {
-                    let origin = *origins.entry(old.id).or_insert(old.id);
-                    origins.insert(new.id, origin);
-                }
-            }
-        }
-    }
-    origins
+    let first_ids = collect_first_ids(state, EntityKind::Channel, after).into_iter();
+    first_ids.map(|(id, first_id)| (ChannelId(id), ChannelId(first_id))).collect()
 }
 
 /// Returns the lineages and times whose audit log was replaced, because of the restore of another
@@ -468,7 +442,7 @@ impl RouteHistory {
                 };
                 for logged in later {
                     let followed = logged.channel.as_ref().unwrap_or(&last);
-                    // A channel that is removed and added again has a new id.
+                    // A channel that an earlier release removed and added again has a new id.
                     let channel = snapshot
                         .channels
                         .get(&followed.id)

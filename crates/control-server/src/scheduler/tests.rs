@@ -279,6 +279,64 @@ fn batch_follows_a_channel_through_each_undo_of_its_removal() {
 }
 
 #[test]
+fn batch_follows_the_new_ids_from_an_undo_of_the_previous_release() {
+    let mut state = create_state();
+    state.apply_and_revert(&Operation::mute_user("Cy"), true);
+    state.apply_operations(&[RevokeHeadset { user: "Cy".into(), headset: 1 }.into()]);
+    state.schedule_batch("night", &[join_channel("Cy", "Gate")]);
+    let removal =
+        Request::new("old", &Change::from_iter([remove_user("Cy"), remove_channel("Gate")]));
+    state.replicated.apply_request(&Request { rules_version: 3, ..removal }).unwrap();
+    state.undo_last_change();
+    assert_eq!(state.snapshot.find_user("Cy").unwrap().id.0, 4);
+    state.apply_operations(&[rename_user("Cy", "Di"), rename_channel("Gate", "Port")]);
+    state.apply_operations(&[add_person("Cy", "5"), Operation::add_channel("Gate")]);
+    assert_eq!(state.complete_run("night"), 0);
+    assert_eq!(["Port", "Gate"].map(|name| state.describe_members(name)), ["Di (3)", ""]);
+}
+
+/// Each name is passed around at random, and each removal may be undone.
+#[test]
+fn no_rename_reuse_or_undo_redirects_a_batch() {
+    use rand::{RngExt, SeedableRng};
+    for seed in 0..200 {
+        let (mut rng, mut state) = (rand::rngs::SmallRng::seed_from_u64(seed), create_state());
+        let is_created_later = seed % 2 == 0;
+        let additions = [Operation::add_user("n0"), Operation::add_channel("n0")];
+        state.apply_operations(if is_created_later { &[] } else { &additions });
+        state.schedule_batch("night", &[join_channel("n0", "n0")]);
+        state.apply_operations(if is_created_later { &additions } else { &[] });
+        let user = state.snapshot.find_user("n0").unwrap().id;
+        let channel = state.snapshot.find_channel("n0").unwrap().id;
+        for _ in 0..25 {
+            let [name, other] = [0; 2].map(|_| format!("n{}", rng.random_range(0..3)));
+            let operation = match rng.random_range(0..8) {
+                0 => Operation::add_user(&name),
+                1 => Operation::add_channel(&name),
+                2 => remove_user(&name),
+                3 => remove_channel(&name),
+                4 | 5 => rename_user(&name, &other),
+                _ => rename_channel(&name, &other),
+            };
+            if state.apply_command(&Change::from(operation)).is_ok()
+                && state.audit.last().unwrap().inverse.is_some()
+                && rng.random()
+            {
+                state.undo_last_change();
+            }
+        }
+        state.complete_run("night");
+        let Snapshot { users, channels, .. } = &state.snapshot;
+        let later_users = users.values().filter(|other| other.id >= user);
+        let memberships =
+            later_users.flat_map(|user| user.channels.iter().map(|id| (user.id, *id)));
+        let expected = (users.contains_key(&user) && channels.contains_key(&channel))
+            .then_some((user, channel));
+        assert_eq!(Vec::from_iter(memberships), Vec::from_iter(expected), "seed {seed}");
+    }
+}
+
+#[test]
 fn batch_means_the_last_replacement_that_was_not_cancelled() {
     let replacement = [remove_channel("Gate"), Operation::add_channel("Gate")];
     let retirement = [rename_channel("Gate", "Old"), Operation::add_channel("Gate")];

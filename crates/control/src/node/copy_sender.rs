@@ -66,7 +66,9 @@ impl Control {
         // The id is random. A log position can repeat after a rollback.
         let mut request = build_request(store, &format!("copy-{id:x}"), Command::CopyBacklog(()));
         request.actor = COPY_ACTOR.into();
-        request.time_ms = self.announcer.wall_clock_ms.unwrap_or(request.time_ms);
+        // No node's time falls behind an audit record's, so this must not be the host's own clock.
+        let cluster_time_ms = self.commit_times.clock_sample.map(|(_, time_ms)| time_ms);
+        request.time_ms = cluster_time_ms.unwrap_or(request.time_ms);
         let forward = Forward { id, request: Some(request.into()), term };
         self.proposer.queue_request(now, self.consensus.get_node(), forward);
     }

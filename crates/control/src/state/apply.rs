@@ -344,6 +344,11 @@ impl State {
                 self.administration_log.append_record(request, summary);
             }
         }
+        let is_undo =
+            command.intent.as_ref().is_some_and(|intent| intent.starts_with(UNDO_INTENT_PREFIX));
+        if is_undo && request.has_rule(Rule::StableIds) {
+            is_revocation |= self.enrolments.revoke_tokens_of_absent_users(&self.snapshot);
+        }
         if let Some(id) = &command.confirmed_schedule {
             self.schedules.clear_held_back(id);
         }

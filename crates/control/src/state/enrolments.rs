@@ -85,6 +85,15 @@ impl Enrolments {
         previous_count - self.tokens.len()
     }
 
+    /// Precedes an undo, which may return a removed user's id. Returns whether it revoked any.
+    pub(super) fn revoke_tokens_of_absent_users(&mut self, snapshot: &Snapshot) -> bool {
+        let is_revoked = |token: &EnrolmentToken| {
+            !token.is_redeemed
+                && token.user.is_some_and(|id| !snapshot.users.contains_key(&UserId(id)))
+        };
+        self.tokens.values().any(|token| is_revoked(token)) && self.revoke_tokens(is_revoked) > 0
+    }
+
     /// Removes the unused tokens of users whom `applied` moves out of their creator's sites, so that
     /// moving a user back does not revive one.
     pub(super) fn remove_tokens_of_moved_users(

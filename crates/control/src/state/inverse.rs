@@ -38,14 +38,17 @@ impl EncodedPhase {
 pub(super) struct InverseParts([EncodedPhase; 5]);
 
 impl InverseParts {
-    /// Returns `None` if the change altered a site, a node, a badge or a headset: certificates are
-    /// bound to ids, which are never reused. Only its headset restores a sign-in or a call.
+    /// Returns `None` if the change altered a site, a node, a badge or a headset: a revoked
+    /// credential never returns. Only its headset restores a sign-in or a call.
     pub fn new(request: &Request, before: &Snapshot, applied: &Applied) -> Option<Self> {
         if has_topology_edit(request, applied) {
             return None;
         }
         let after = &applied.snapshot;
-        let create_builder = || InverseBuilder::new(before, after, false);
+        let create_builder = || InverseBuilder {
+            keeps_ids: request.has_rule(Rule::StableIds),
+            ..InverseBuilder::new(before, after, false)
+        };
         let mut builder = create_builder();
         for id in applied.affected.channels.iter().filter(|id| !id.is_call()) {
             builder.revert_channel(*id);
@@ -136,13 +139,15 @@ struct InverseBuilder<'a> {
     /// The user who is being reverted.
     user: Option<UserId>,
     phases: [EncodedPhase; 5],
-    /// Additions state their ids, and credentials are left out of the comparison.
+    /// Credentials are left out of the comparison.
     is_restore: bool,
+    /// Additions state their ids.
+    keeps_ids: bool,
 }
 
 impl<'a> InverseBuilder<'a> {
     fn new(before: &'a Snapshot, after: &'a Snapshot, is_restore: bool) -> Self {
-        Self { before, after, user: None, phases: Default::default(), is_restore }
+        Self { before, after, user: None, phases: Default::default(), is_restore, keeps_ids: true }
     }
 
     fn push(&mut self, phase: Phase, operation: impl Into<Operation>) {
@@ -170,7 +175,7 @@ impl<'a> InverseBuilder<'a> {
                 safety_critical: channel.safety_critical,
                 evacuation: channel.evacuation,
                 recorded: channel.recorded,
-                id: self.is_restore.then_some(id.0),
+                id: self.keeps_ids.then_some(id.0),
             })
         });
         match (old, new) {
@@ -257,7 +262,7 @@ impl<'a> InverseBuilder<'a> {
         let absent = User::default();
         let [old, new] =
             [self.before, self.after].map(|side| side.users.get(&id).map(|user| &**user));
-        let (is_undo, requested_id) = (!self.is_restore, self.is_restore.then_some(id.0));
+        let (is_undo, requested_id) = (!self.is_restore, self.keeps_ids.then_some(id.0));
         if is_undo
             && (old.unwrap_or(&absent).headsets != new.unwrap_or(&absent).headsets
                 || old.unwrap_or(&absent).line != new.unwrap_or(&absent).line)

@@ -430,3 +430,24 @@ fn revocation_needs_its_own_key_and_stops_requests_in_flight() {
         .map(|request| state.apply_request(&request).err().map(|error| error.kind()));
     assert_eq!(errors, [None, Some(Conflict), None, Some(Forbidden)]);
 }
+
+#[test]
+fn undo_of_a_removal_returns_the_id_but_no_enrolment_token() {
+    let (mut state, hash) = (create_state(), hash_token("unused"));
+    let token =
+        EnrolmentToken { hash, user: Some(1), expires_at_ms: i64::MAX, ..Default::default() };
+    apply_command(&mut state, Command::AddEnrolmentToken(token)).unwrap();
+    let find_ids = |state: &State| {
+        (
+            state.snapshot.find_user("anna").unwrap().id,
+            state.snapshot.find_channel("crane").unwrap().id,
+        )
+    };
+    let (ids, user, channel) = (find_ids(&state), "anna".into(), "crane".into());
+    let operations = vec![RemoveUser { user }.into(), RemoveChannel { channel }.into()];
+    let version = apply_command(&mut state, &Change { operations }).unwrap();
+    let change = state.audit.last().unwrap().inverse.clone().unwrap();
+    let intent = Some(format!("{UNDO_INTENT_PREFIX}{version}"));
+    apply_command(&mut state, ChangeCommand { change, intent, ..Default::default() }).unwrap();
+    assert_eq!((find_ids(&state), state.enrolments.tokens.len()), (ids, 0));
+}

@@ -523,6 +523,31 @@ fn rollback_reports_a_lost_record_once_and_a_reboot_reports_nothing() {
 }
 
 #[test]
+fn backlog_follows_the_slowest_relay_and_has_the_time_of_the_cluster() {
+    let mut cluster = start_with_relays(1);
+    let now = cluster.now;
+    cluster.get_node(1).set_wall_clock(i64::MAX / 2);
+    cluster.get_node(1).set_cluster_time(now, 2000);
+    let schedule =
+        crate::ScheduledChange { payload: vec![1; 600_000].into(), ..Default::default() };
+    commit_command(&mut cluster, "large", Command::Schedule(schedule));
+    let collect_batch_times = |cluster: &mut Cluster| {
+        let records = cluster.get_node(1).get_state().audit.iter();
+        let batches = records.filter(|record| record.actor == crate::COPY_ACTOR);
+        Vec::from_iter(batches.map(|record| record.time_ms))
+    };
+    for _ in 0..50 {
+        cluster.update_mock_relay(2, 1);
+        cluster.advance_ms(100);
+    }
+    assert_eq!(collect_batch_times(&mut cluster), [2000; 4]);
+    cluster.wait_until(|cluster| {
+        (2..=3).for_each(|relay| cluster.update_mock_relay(relay, 1));
+        !cluster.get_node(1).get_state().relay_copy.has_backlog()
+    });
+}
+
+#[test]
 fn isolated_node_learns_a_revocation_from_a_relay() {
     for isolated_role in [0, 1] {
         let mut cluster = start_with_relays(3);

@@ -66,6 +66,8 @@ pub(crate) enum Rule {
     OrdinaryRestores,
     /// Relays hold an encrypted copy of the tables, in place of [`credential_list`].
     RelayCopy,
+    /// The inverse of a removal gives the user or channel its former id.
+    StableIds,
 }
 
 impl Rule {
@@ -73,7 +75,7 @@ impl Rule {
         use Rule::*;
         match self {
             DurableRevocations => 1,
-            OrdinaryRestores | PatchSplits | RelayCopy => 4,
+            OrdinaryRestores | PatchSplits | RelayCopy | StableIds => 4,
             Origins | AccountVersions | SessionDigests | ScheduleOwnership => 2,
             CurrentCommands | LoggedSites | CancellationRecords | ExemptSizing | PatchInverses
             | ExactSiteLimits | AuditMarks | ExplicitRoleChanges | ListedRights | ScheduleOrder => {

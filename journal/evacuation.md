@@ -55,6 +55,16 @@ Each rule was removed in turn from `simulate scenarios/limits/evacuation.toml`, 
 The slots and the readers' interval are necessary. No device had finished the 60 kB when the run ended 27 s later, so a message must be uploaded beforehand.
 The delay of reports has no measurable gain here. Shorter periods cost nothing on these clean cells, and were not tried on lossy or larger ones.
 
+The readers' interval was then varied, on 120 of those headsets with a message of 60 kB, an evacuation and a relay's crash, on seeds 21 to 24 (11 and 12, and no events, for the first column):
+
+| Interval for each reader, ms | Cells of 30, no loss: median time, s | Cells of 30, 5% loss: complete in 75 s, of 120 | Cells of 40, 2% loss: speech in its worst second, % | Cells of 40, no loss: the same |
+| --- | --- | --- | --- | --- |
+| **25** | 54 | 56-71 | 99.2-99.6 | 99.8-100 |
+| 12 | 26 | 119-120 | 81-84, and once 99.5 | 99.5-99.7 |
+| 6 | 13 | 120 | Not run | 97.4-99.3 |
+
+Cells of 30 could take four times the rate, but a relay does not know a cell's size, and a denser one pays with late speech. A device meanwhile plays its previous message or the tone, so 25 ms stays.
+
 ## Voice
 
 The dispatchers' channel travels as an alert channel does, so the forwarder, the gate and repair needed no change. Two things differ. Its members are not users, because presence does not say where

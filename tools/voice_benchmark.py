@@ -102,7 +102,9 @@ class Testbed:
         self.blocks_udp = name == "tcp"
         if name in ["link", "page", "tcp"]:
             links = (
-                run_impaired_link(index, blocks_udp=self.blocks_udp and index == BROWSER)
+                run_impaired_link(
+                    index, seed=arguments.seed, blocks_udp=self.blocks_udp and index == BROWSER
+                )
                 for index in range(4)
             )
             self.prefixes = [stack.enter_context(link) for link in links]
@@ -416,6 +418,7 @@ def main() -> None:
     parser.add_argument(
         "--duration-s", type=float, default=55, help="of one burst of `link` or `page`; at most 55"
     )
+    parser.add_argument("--seed", type=int, default=0, help="of the links' losses and delays")
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--headphones", action="store_true", help="turn echo cancellation off")
     arguments, has_passed = parser.parse_args(), True

@@ -67,6 +67,26 @@ That build then took 78%, in one run. The release build took 94 to 98% on a host
 The codecs and the detector set a floor of 51 µs for a call that talks half the time, and the bridge takes 111. The rest is spread thinly: the kernel has 12%, copies 7%, and the headset's DC filter 8%.
 A headset that ran at 8 kHz would save about a third, but would be a second audio path.
 
+## Wideband and Opus
+
+A profile of 100 calls in Opus had over a quarter of the time in the line's encoder, and one in G.722 15%. Half of those calls hear only silence.
+
+- After 200 ms of digital silence, a sender repeats its last payload, and encodes nothing.
+- The line's Opus went from complexity 5 at 32 kbit/s (52 µs a frame, wideband PESQ 4.34) to 0 at 40 kbit/s (24 µs, 4.41). At 32 kbit/s, complexities 0 and 1 score 4.26.
+- The DC filter no longer waits for a division, and the detector's peak count vectorizes. These were not measured alone.
+
+`check_bridge_speed.py --case LOAD`, three alternating runs. The three loads ran at once, each on five cores, and the later build also ran beside a browser benchmark, which works against it.
+
+| Load | Core, %: before; after | Added p95 to the telephone, ms | From it | Runs that pass |
+| --- | --- | --- | --- | --- |
+| G.711 (`dialogues`) | 63-70; 59-70 | 7-8; 6 | 32-44; 37-44 | 3; 3 |
+| G.722 (`wideband`) | 83-90; 74, 80, 95 | 15-48; 6-41 | 40-51; 38-**56** | 2; 2 |
+| Opus | 94-97; 77, 86, 95 | 60-280; 30-**56** | 94-285; 37-**52** | 0; 0 |
+
+Only the gain in Opus exceeds the runs' spread: 94-97% of speech is heard each way (target 95), against 74-92%. In that load even two headsets, with no bridge between them, had a p95 of 89-97 ms against a median of 55,
+so five cores are too few for the relays and the callers, and a run with the host to itself is still to be made. What remains is spread: SILK for the channel about 25%, the upsampler 7%, and voice detection about 10%.
+A headset that ran at 16 kHz would need no resampling for either codec.
+
 ## The benchmark's own faults
 
 With more than about 85 calls, control nodes refused the bridge's report as too large; only the benchmark had that many.

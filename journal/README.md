@@ -21,6 +21,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [A restore as an ordinary change](live-restore.md)
 - [Large transfers on a slow line](bulk-transfers.md)
 - [A large change that stops no small one](large-changes.md)
+- [The allocator](allocator.md)
 - [One node's wrong clock](cluster-time.md)
 - [What "healthy" means](cluster-health.md)
 - [Calls and patches as routes](calls-and-patches.md)

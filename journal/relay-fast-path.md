@@ -77,7 +77,7 @@ Profiles of a development build on a shared machine show why a session and a mov
 | A session, active or dormant: about 1 ms and 24 kB | P-256 and X25519 a third; wake-ups an eighth; presence under a tenth |
 | A move, at 222 a second on 8 sites: 0.20 ms of each coordinator, 0.06 of its disk thread and 0.04 of its job thread | Applying it 14%, hashing 12%, views 10%, the signature 6%, QUIC about 25%. Across these, `malloc` and `free` take about a fifth |
 
-Public-key work alone is over half of the 0.6 ms that a session may cost. Another allocator is the next thing to measure, but control nodes rely on `malloc_trim`.
+Public-key work alone is over half of the 0.6 ms that a session may cost. [Another allocator](allocator.md) did not change it.
 
 ## Overload
 

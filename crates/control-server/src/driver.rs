@@ -11,7 +11,6 @@ use quayvox_control::{
     AlertRecorder, Control, EvacuationRecorder, Event, HeadsetRequests, JobResult, Outcome,
     RequestId,
 };
-use quayvox_node::process::release_free_memory;
 use quayvox_node::{Clock, EventLoop, JobPool, Renewal};
 use quayvox_protocol::distribution::{RelayReport, RelayToControl};
 use quayvox_routing::{NodeId, Role, Snapshot};
@@ -23,9 +22,6 @@ use crate::soft_state::SoftStateThread;
 use crate::state::NodeState;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
-/// A job has freed the evicted routes by then.
-const EVICTION_RELEASE_DELAY: Duration = Duration::from_millis(600);
-const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 /// A large change is compressed while it is prepared, or while a checkpoint is encoded.
 const BACKGROUND_THREAD_COUNT: usize = 2;
 
@@ -42,7 +38,6 @@ pub struct Driver {
     inputs: mpsc::Receiver<Input>,
     replies: HashMap<RequestId, oneshot::Sender<Outcome>>,
     evicted_snapshots: Vec<Snapshot>,
-    next_memory_release_at: Instant,
     state: NodeState,
     published_state: Arc<ArcSwap<NodeState>>,
 }
@@ -51,13 +46,11 @@ impl Driver {
     pub fn new(
         mut control: Control,
         clock: Clock,
-        mut event_loop: EventLoop,
+        event_loop: EventLoop,
         renewal: Renewal,
         state: NodeState,
     ) -> io::Result<(Self, ControlHandle)> {
         control.offload_jobs();
-        // With large routes it takes up to 100 ms, so a job does it.
-        event_loop.disable_memory_release();
         let jobs = JobPool::spawn(&event_loop.get_waker(), BACKGROUND_THREAD_COUNT)?;
         let soft_state = SoftStateThread::spawn(state.soft.clone(), event_loop.get_waker())?;
         let (sender, inputs) = mpsc::channel();
@@ -77,7 +70,6 @@ impl Driver {
             inputs,
             replies,
             evicted_snapshots: Vec::new(),
-            next_memory_release_at: Instant::now(),
             state,
             published_state,
         };
@@ -173,11 +165,7 @@ impl Driver {
         self.state.replicated = self.control.get_state().clone();
         let evicted =
             self.state.snapshot_cache.record_large_change(Instant::now(), &self.state.replicated);
-        if !evicted.is_empty() {
-            self.evicted_snapshots.extend(evicted);
-            self.next_memory_release_at =
-                self.next_memory_release_at.min(Instant::now() + EVICTION_RELEASE_DELAY);
-        }
+        self.evicted_snapshots.extend(evicted);
         self.state.revocation_preview = self.control.get_revocation_preview().cloned();
         self.state.soft.routes = self.state.replicated.snapshot.clone();
         self.update_clock();
@@ -273,10 +261,6 @@ impl Driver {
         let evicted = std::mem::replace(&mut self.evicted_snapshots, evicted);
         if !evicted.is_empty() {
             self.jobs.run_in_background(|| drop(evicted));
-        }
-        if Instant::now() >= self.next_memory_release_at {
-            self.next_memory_release_at = Instant::now() + MEMORY_RELEASE_INTERVAL;
-            self.jobs.run_in_background(release_free_memory);
         }
         // A removed node may stay a voter for a while, and restarts only if its credentials list it.
         if topology.nodes.contains_key(&status.node) || !status.voters.contains(&status.node) {

@@ -110,7 +110,6 @@ struct Server {
 /// certificate.
 pub fn run_control_node(config: &NodeConfig, mut api_hosts: Vec<String>) -> anyhow::Result<()> {
     raise_file_limit()?;
-    quayvox_node::process::map_large_allocations();
     let shutdown_flag = register_shutdown_flag()?;
     let credentials = Credentials::load(&config.credentials)?;
     let (node, api_address) = find_own_node(&credentials)

@@ -6,7 +6,6 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use quayvox_protocol::machine::{DatagramEndpoint, MessageEndpoint, Persistent, Timed};
-use quayvox_protocol::time::LocalTime;
 
 use crate::disk::DiskWriter;
 use crate::udp::{ReceiveBatch, SendBatch, allow_fragmentation};
@@ -14,7 +13,6 @@ use crate::{Clock, Disk, QuicTransport, Waker};
 
 const BATCH_SIZE: usize = 64;
 const MAX_RECEIVE_DURATION: Duration = Duration::from_millis(5);
-const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The caller owns the loop: it passes its own inputs to the machine, takes the machine's own
 /// outputs, and calls [`EventLoop::run_once`]. Threads that queue an input call [`Waker::wake`].
@@ -26,7 +24,6 @@ pub struct EventLoop {
     waker: Waker,
     receive_batch: ReceiveBatch,
     send_batch: SendBatch,
-    next_memory_release_at: Option<LocalTime>,
 }
 
 impl EventLoop {
@@ -57,14 +54,7 @@ impl EventLoop {
             waker: Waker::new()?,
             receive_batch: ReceiveBatch::new(BATCH_SIZE),
             send_batch: SendBatch::new(BATCH_SIZE),
-            next_memory_release_at: Some(clock.now()),
         })
-    }
-
-    /// Stops returning free memory to the kernel, which locks the allocator and interrupts all of the
-    /// process's CPUs. See journal/relay-feedback.md.
-    pub fn disable_memory_release(&mut self) {
-        self.next_memory_release_at = None;
     }
 
     pub fn get_waker(&self) -> Waker {
@@ -99,10 +89,6 @@ impl EventLoop {
         let now = self.clock.now();
         if machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
             machine.handle_timeout(now);
-        }
-        if is_socket_empty && self.next_memory_release_at.is_some_and(|time| time <= now) {
-            self.next_memory_release_at = Some(now + MEMORY_RELEASE_INTERVAL);
-            crate::process::release_free_memory();
         }
         self.flush_output(machine).map(drop)
     }

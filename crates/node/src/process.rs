@@ -32,25 +32,6 @@ pub fn raise_file_limit() -> io::Result<u64> {
     Ok(hard_limit)
 }
 
-/// Returns the allocator's free pages to the kernel. Otherwise glibc keeps the peak of each burst.
-pub fn release_free_memory() {
-    // SAFETY: `malloc_trim` takes no pointer, and locks each arena.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::malloc_trim(0);
-    }
-}
-
-/// Gives each large allocation its own mapping, which `free` returns to the kernel. By default glibc
-/// raises that threshold to 32 MiB, and each thread's arena then keeps its largest buffers.
-pub fn map_large_allocations() {
-    // SAFETY: `mallopt` takes no pointer.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
-    }
-}
-
 /// Returns the CPUs on which the calling thread may run.
 pub fn get_affinity() -> io::Result<Vec<usize>> {
     let set = sched_getaffinity(CURRENT_THREAD)?;

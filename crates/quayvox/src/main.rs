@@ -2,6 +2,7 @@
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod allocator;
 mod commands;
 mod qr_code;
 mod standard_streams;
@@ -48,6 +49,9 @@ fn main() -> ExitCode {
     #[cfg(feature = "sound")]
     if let Command::AlsaStream(arguments) = command {
         quayvox_client::run_stream_process(arguments);
+    }
+    if let Command::Control(_) = command {
+        allocator::shorten_purge_delay();
     }
     quayvox_cluster::process::exit_with_supervisor();
     let result = match command {

@@ -66,8 +66,7 @@ pub fn run_relay(config: &NodeConfig, privileges: Privileges) -> anyhow::Result<
         anyhow::Ok((datapath, sockets, kernel_limits))
     })?;
     let (ports, datapath) = datapath.start()?;
-    let mut event_loop = EventLoop::new(clock, sockets.quic, transport, disk)?;
-    event_loop.disable_memory_release();
+    let event_loop = EventLoop::new(clock, sockets.quic, transport, disk)?;
 
     let mailbox = Mailbox::new(event_loop.get_waker());
     let (unstarted_workers, workers) = worker::create_workers(&settings, ports, clock, &mailbox)?;

@@ -91,7 +91,6 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
                 if reservation.is_some_and(|reservation| !reservation.reserve_bytes(parsed_size)) {
                     return Err(HttpError::new(ErrorCode::Refused, Refusal::Overloaded));
                 }
-                quayvox_node::process::release_free_memory();
                 Ok(parse_body())
             })?,
         };

@@ -63,8 +63,7 @@ impl RecorderClient {
         let (clock, socket) = (Clock::new(), bind_server_socket((address, 0).into())?);
         let transport =
             QuicTransport::new(&Credentials::load(&credentials_path)?.tls, clock.now())?;
-        let mut event_loop = EventLoop::without_disk(clock, socket, transport)?;
-        event_loop.disable_memory_release();
+        let event_loop = EventLoop::without_disk(clock, socket, transport)?;
         let ((sender, submissions), waker) = (mpsc::channel(), event_loop.get_waker());
         let thread = ClientThread { event_loop, clock, submissions, credentials_path };
         Ok((Self { submissions: sender, waker }, thread))

@@ -22,10 +22,7 @@ pub async fn parse_upload<T>(
     parse_file: impl FnOnce() -> Result<T, ParseRosterError>,
 ) -> HttpResult<(SemaphorePermit<'static>, T)> {
     let permit = PARSER.acquire().await.expect("the semaphore is never closed");
-    let result = block_in_place(|| {
-        quayvox_node::process::release_free_memory();
-        parse_file()
-    });
+    let result = block_in_place(parse_file);
     let contents = result.map_err(|error| match error {
         ParseRosterError::TooLarge { .. } => HttpError::new(ErrorCode::TooLarge, error),
         _ => HttpError::invalid(error),

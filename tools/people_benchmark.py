@@ -1,17 +1,19 @@
 #!/usr/bin/env python3
 """Times `ctl user sync` and `ctl roster apply --replace` on a local cluster of four sites.
 
-Each time is that of the whole command, until the change is acknowledged. The people that result
-are compared with the file.
+Each time is that of the whole command, until the change is acknowledged. Another client mutes a
+person meanwhile. The people that result are compared with the file.
 """
 
 import argparse
 import random
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import astuple, dataclass
 from pathlib import Path
 
+from control_benchmark import SETTLING_TIME_S, Client
 from local_cluster import Cluster, run_cluster
 
 SITE_COUNT = 4
@@ -28,6 +30,9 @@ class Person:
     family_name: str
     site: str
     badge: str
+
+
+MUTED_PERSON = Person("1", "Muted", "Person", "site-0", "1")
 
 
 class Benchmark:
@@ -54,12 +59,27 @@ class Benchmark:
         path.write_text("\r\n".join([*lines, ""]), encoding="utf-8-sig")
         # The nodes and relays finish the previous change first.
         time.sleep(3)
-        start_time = time.monotonic()
-        self.cluster.capture_ctl_output(*arguments, str(path))
-        print(f"{label}: {time.monotonic() - start_time:.2f} s", flush=True)
+
+        def run_command() -> float:
+            start_time = time.monotonic()
+            self.cluster.capture_ctl_output(*arguments, str(path))
+            duration_s = time.monotonic() - start_time
+            time.sleep(SETTLING_TIME_S)
+            return duration_s
+
+        client, slowest_s = Client(self.cluster, 1), 0.0
+        with ThreadPoolExecutor(1) as pool:
+            future = pool.submit(run_command)
+            while not future.done():
+                for kind in ("mute", "unmute"):
+                    effect_s = client.measure_effect_time(op=kind, user=MUTED_PERSON.number)
+                    slowest_s = max(slowest_s, effect_s)
+        print(
+            f"{label}: {future.result():.2f} s, slowest mute {slowest_s * 1e3:.0f} ms", flush=True
+        )
 
     def time_sync(self, label: str, *options: str) -> None:
-        rows = [";".join([*astuple(person), "Active"]) for person in self.people]
+        rows = [";".join([*astuple(person), "Active"]) for person in [MUTED_PERSON, *self.people]]
         header = "Employee ID;First name;Last name;Terminal;Badge;Status"
         self.time_command(label, [header, *rows], "user", "sync", *options)
         if "--preview" not in options:
@@ -72,7 +92,7 @@ class Benchmark:
         }
         expected = {
             person.number: (f"{person.given_name} {person.family_name}", person.site, True)
-            for person in self.people
+            for person in [MUTED_PERSON, *self.people]
         }
         assert actual == expected, "the users differ from the file"
 
@@ -108,6 +128,7 @@ def main() -> None:
         run_cluster(Path(directory) / "cluster", f"--sites={SITE_COUNT}") as cluster,
     ):
         benchmark = Benchmark(cluster, arguments.seed)
+        cluster.run_ctl("user", "add", "Muted Person", "--number", MUTED_PERSON.number)
         benchmark.people = [benchmark.hire_person() for _ in range(arguments.row_count)]
         benchmark.time_sync("preview, all new", "--preview")
         benchmark.time_sync("sync, all new")

@@ -28,6 +28,10 @@ pub struct Delta {
 }
 
 impl Delta {
+    pub(crate) fn from_encoded_change(change: Bytes) -> Self {
+        Self { change, ..Self::default() }
+    }
+
     pub fn get_base_revision(&self) -> Revision {
         Revision::new(self.lineage, self.base_version)
     }
@@ -154,14 +158,19 @@ impl Snapshot {
         applied
     }
 
-    /// Returns the effect of `retained`, which is a part of a [`Remainder`], and may be empty.
+    /// Returns the effect of `retained`, which is a part of `remainder`, and may be empty. Returns
+    /// `None` if the change must apply unprepared.
     pub fn apply_remainder(
         &self,
-        retained: &Change,
+        prepared: &PreparedChange,
+        (remainder, retained): (&Remainder, &Change),
         recovery: Option<RecoveryUpdate>,
-    ) -> Result<Applied, ApplyChangeError> {
+    ) -> Option<Applied> {
         let delta = Delta { assigns_right_ids: true, ..self.build_delta(retained, recovery) };
-        self.advance_version(retained, delta)
+        let mut snapshot = self.clone();
+        snapshot.begin_version(&delta);
+        prepared.apply_retained(&mut snapshot, (remainder, retained), true)?;
+        Some(Applied { affected: snapshot.diff(self), snapshot, delta })
     }
 
     /// Returns what [`Self::apply_requested_change`] does for the whole change, without the
@@ -224,9 +233,13 @@ impl Snapshot {
         let prepared = prepared.remove(index);
         // Without the flag, the change either edits no right, or predates their ids.
         (delta.assigns_right_ids || !prepared.edits_rights()).then_some(())?;
-        let (change, mut partial) = (Bytes::new(), self.clone());
-        let step = Delta { change, sizes_sites: false, ..delta.clone() };
-        partial.advance_in_place(&remainder.change, &step).ok()?;
+        let mut partial = self.clone();
+        partial.begin_version(&Delta { change: Bytes::new(), ..delta.clone() });
+        prepared.apply_retained(
+            &mut partial,
+            (&remainder, &remainder.change),
+            delta.assigns_right_ids,
+        )?;
         self.merge_prepared(prepared, (&remainder, &remainder.change), &partial, delta, None)
     }
 
@@ -301,11 +314,15 @@ impl Snapshot {
         Ok(Applied { affected: snapshot.diff(self), snapshot, delta })
     }
 
-    /// An error leaves the change partly applied.
-    fn advance_in_place(&mut self, change: &Change, delta: &Delta) -> Result<(), ApplyChangeError> {
+    fn begin_version(&mut self, delta: &Delta) {
         self.revision = delta.get_revision();
         self.hash = self.hash.extend_with(&delta.change);
         self.recovery.apply_update(delta.recovery.as_ref());
+    }
+
+    /// An error leaves the change partly applied.
+    fn advance_in_place(&mut self, change: &Change, delta: &Delta) -> Result<(), ApplyChangeError> {
+        self.begin_version(delta);
         if !change.operations.is_empty() {
             let user_count = self.users.len();
             self.apply_operations(&change.operations, delta.assigns_right_ids)?;

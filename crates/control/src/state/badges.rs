@@ -140,6 +140,14 @@ impl Badges {
         Ok(badges)
     }
 
+    /// Returns whether a user has the hash of `previous` with another serial.
+    pub(super) fn has_repeated_hash(&self, previous: &Self) -> bool {
+        previous.records.diff(&self.records).any(|difference| match difference {
+            DiffItem::Update { old, new } => old.1.hash == new.1.hash,
+            DiffItem::Add(..) | DiffItem::Remove(..) => false,
+        })
+    }
+
     /// Returns `applied` with an empty `UpdateUser` for each assignment of the badge that its user had
     /// in `previous`, because a new serial makes the user's device forget the badge.
     pub(super) fn keep_unchanged_serials(
@@ -147,11 +155,7 @@ impl Badges {
         (previous, before): (&Self, &Snapshot),
         applied: Applied,
     ) -> Result<Applied, Rejection> {
-        let is_repeated = |difference: DiffItem<_, BadgeRecord>| match difference {
-            DiffItem::Update { old, new } => old.1.hash == new.1.hash,
-            DiffItem::Add(..) | DiffItem::Remove(..) => false,
-        };
-        if !previous.records.diff(&self.records).any(is_repeated) {
+        if !self.has_repeated_hash(previous) {
             return Ok(applied);
         }
         let mut change = applied.delta.decode_change().map_err(reject_as_invalid)?;

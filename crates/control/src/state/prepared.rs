@@ -6,9 +6,11 @@
 
 use std::borrow::Cow;
 
-use quayvox_routing::{Applied, PreparedChange, Usage, Version};
+use imbl::ordmap::DiffItem;
+use quayvox_routing::{Affected, Applied, PreparedChange, Snapshot, Usage, UserId, Version};
 
-use super::changes::{check_losses, check_sites};
+use super::changes::calls::derive_continuations;
+use super::changes::{check_enrolments_and_nodes, check_losses, check_sites};
 use super::inverse::InverseParts;
 use super::merge::rebase_remainder;
 use super::relay_copy::build_recovery_update;
@@ -18,8 +20,13 @@ pub struct PreparedRequest {
     /// As the change sees it: a scheduled one runs as its author.
     request: Request,
     change: PreparedChange,
-    inverse: InverseParts,
+    /// `None` if only the commit can derive it.
+    inverse: Option<InverseParts>,
     usage: Usage,
+    /// Before and after the change, if it assigns any.
+    badges: Option<[Badges; 2]>,
+    /// The users whose headsets the change edits. Their records have the time of the commit.
+    enrolled_users: Vec<UserId>,
 }
 
 impl Request {
@@ -44,6 +51,16 @@ impl PreparedRequest {
     }
 }
 
+/// The inverse of a rename has a temporary name, which derives from the hash at the commit.
+fn has_rename(before: &Snapshot, applied: &Applied) -> bool {
+    applied.affected.users.iter().any(|id| {
+        let sides = before.users.get(id).zip(applied.snapshot.users.get(id));
+        sides.is_some_and(|(old, new)| {
+            (old.get_plain_name(), &old.number) != (new.get_plain_name(), &new.number)
+        })
+    })
+}
+
 impl State {
     /// Returns `None` if `request` is no change that can be prepared, or is likely to be rejected.
     pub fn prepare_request(&self, request: &Request) -> Option<PreparedRequest> {
@@ -54,10 +71,7 @@ impl State {
             (request.actor, request.sites) = (schedule.actor.clone(), schedule.sites.clone());
         }
         let (before, command) = (&self.snapshot, request.get_change_command()?);
-        if !request.has_rule(Rule::CurrentCommands)
-            || command.badges.is_some()
-            || command.revoked_user.is_some()
-        {
+        if !request.has_rule(Rule::CurrentCommands) || command.revoked_user.is_some() {
             return None;
         }
         let max_version = command.base_version.map_or(before.revision.version, Version);
@@ -73,15 +87,33 @@ impl State {
             }
             let mut enrolments = self.enrolments.clone();
             enrolments.record_headsets(&request.build_origin()?, before, &preview).ok()?;
-            enrolments.headsets.ptr_eq(&self.enrolments.headsets).then_some(())?;
-            self.usage.clone().get_usage(before).check_limits(before, &preview).ok()
+            let records = self.enrolments.headsets.diff(&enrolments.headsets);
+            let mut users = Vec::from_iter(records.map(|item| match item {
+                DiffItem::Add(key, _) | DiffItem::Remove(key, _) => key.0,
+                DiffItem::Update { new: (key, _), .. } => key.0,
+            }));
+            users.dedup();
+            Some((self.usage.clone().get_usage(before).check_limits(before, &preview).ok()?, users))
         };
         // Each takes about a fifth of the preparation.
-        let (inverse, usage) = std::thread::scope(|scope| {
+        let (inverse, badges, (usage, enrolled_users)) = std::thread::scope(|scope| {
             let checks = std::thread::Builder::new().spawn_scoped(scope, check_change).ok()?;
-            InverseParts::new(&request, before, &preview).zip(checks.join().ok()?)
+            let badges = match command.badges.as_deref() {
+                Some(hashes) => Some(self.prepare_badges(&preview, hashes)?),
+                None => None,
+            };
+            let inverse = (!has_rename(before, &preview))
+                .then(|| InverseParts::new(&request, before, &preview));
+            Some((inverse.flatten(), badges, checks.join().ok()??))
         })?;
-        Some(PreparedRequest { request: request.into_owned(), change, inverse, usage })
+        let request = request.into_owned();
+        Some(PreparedRequest { request, change, inverse, usage, badges, enrolled_users })
+    }
+
+    /// Returns `None` if an assignment fails, or repeats a badge and so alters the change.
+    fn prepare_badges(&self, preview: &Applied, hashes: &BadgeHashes) -> Option<[Badges; 2]> {
+        let badges = self.badges.apply_change(preview, Some(hashes)).ok()?;
+        (!badges.has_repeated_hash(&self.badges)).then(|| [self.badges.clone(), badges])
     }
 
     /// Returns `None`, and changes nothing, if `command` must apply unprepared.
@@ -98,10 +130,18 @@ impl State {
         {
             return None;
         }
-        let PreparedRequest { change, inverse, mut usage, .. } = prepared;
+        let PreparedRequest { change, inverse, mut usage, badges, enrolled_users, .. } = prepared;
+        if let Some([base, result]) = badges {
+            (base == self.badges).then_some(())?;
+            state.badges = result;
+        }
         let is_revocation = state.begin_change(request, command).ok()?;
         let recovery = build_recovery_update(&state, request, is_revocation);
         let remainder = change.select_remainder(before)?;
+        let checks_names = command.base_version.is_some() || !request.sites.is_empty();
+        if checks_names && change.has_aliased_user(&remainder) {
+            return None;
+        }
         let mut retained = remainder.change.clone();
         if let Some(base) = command.base_version {
             state.check_base_version(Version(base)).ok()?;
@@ -109,16 +149,36 @@ impl State {
                 retained = rebase_remainder(&state, request, command, retained, base).ok()?;
             }
         }
-        let partial = before.apply_remainder(&retained, Some(recovery)).ok()?;
+        let partial = before.apply_remainder(&change, (&remainder, &retained), Some(recovery))?;
         check_sites(request, &retained, before, &partial).ok()?;
         if command.is_unconfirmed {
             check_losses(command, before, &partial).ok()?;
         }
-        state.enrolments.record_headsets(&request.build_origin()?, before, &partial).ok()?;
-        let inverse =
-            inverse.merge_parts(&InverseParts::new(request, before, &partial)?, &remainder);
+        check_enrolments_and_nodes(request, before, &partial).ok()?;
+        derive_continuations(self, &partial).is_empty().then_some(())?;
+        let parts = inverse.filter(|_| !has_rename(before, &partial));
+        let inverse = parts.map(|parts| {
+            parts.merge_parts(&InverseParts::new(request, before, &partial)?, &remainder)
+        });
         let may_relocate = change.has_site_edit(&remainder);
         let applied = before.complete_change(change, &remainder, &partial, &mut usage)?;
+        let inverse =
+            inverse.unwrap_or_else(|| InverseParts::new(request, before, &applied)?.into_bytes());
+        let mut users = [enrolled_users, partial.affected.users.clone()].concat();
+        users.sort_unstable();
+        users.dedup();
+        let enrolling = Applied {
+            affected: Affected { users, ..Affected::default() },
+            snapshot: applied.snapshot.clone(),
+            delta: applied.delta.clone(),
+        };
+        // Either would add operations or a credential list to the change.
+        if !state.enrolments.replace_units(before, &enrolling).is_empty()
+            || state.enrolments.revocation_count != self.enrolments.revocation_count
+        {
+            return None;
+        }
+        state.enrolments.record_headsets(&request.build_origin()?, before, &enrolling).ok()?;
         let relocating: &Applied = if may_relocate { &applied } else { &partial };
         state.enrolments.remove_tokens_of_moved_users(&state.principals, before, relocating);
         state.usage.set_usage(&applied.snapshot, usage);

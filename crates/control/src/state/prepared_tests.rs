@@ -5,6 +5,7 @@ use quayvox_routing::{Change, Lineage, Snapshot};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use super::CommandResult;
 use crate::*;
 
 const USER_COUNT: usize = 60;
@@ -53,6 +54,135 @@ fn draw_operation(rng: &mut SmallRng, kind_count: u32) -> Operation {
     }
 }
 
+/// The kinds below 14 are those of a sync, an enrolment or a restore. Few names make namesakes.
+fn draw_identity_operation(rng: &mut SmallRng, state: &State, kind_count: u32) -> Operation {
+    let users = Vec::from_iter(state.snapshot.users.values().rev().take(16));
+    let [user, other] = [(); 2].map(|()| users[rng.random_range(0..users.len())].name.to_string());
+    let name = format!("name {}", rng.random_range(0..8));
+    let number = Some(rng.random_range(1..40).to_string());
+    let site = Some(["North", "South"][usize::from(rng.random_bool(0.05))].to_owned());
+    match rng.random_range(0..kind_count) {
+        0..2 => AddUser { name, number, site, ..Default::default() }.into(),
+        2..4 => UpdateUser { user, name: Some(name), number, ..Default::default() }.into(),
+        4 => RemoveUser { user }.into(),
+        5..7 => ChangeBadge { user }.into(),
+        7..9 => AddHeadset { user, headset: rng.random_range(1..4) }.into(),
+        9 => AddDevice { label: format!("unit {}", rng.random_range(0..4)), site, id: None }.into(),
+        10 => UpdateUser { user, site, ..Default::default() }.into(),
+        11 => Operation::join_channel(&user, &format!("c{}", rng.random_range(0..6)), false),
+        12 => RevokeHeadset { user, headset: rng.random_range(1..4) }.into(),
+        13 if rng.random() => Operation::mute_user(&user),
+        13 => Operation::unmute_user(&user),
+        14 => StartCall { caller: user, callee: other }.into(),
+        15..19 => SignIn { user, device: format!("unit {}", rng.random_range(0..4)) }.into(),
+        _ => Operation::mute_user(&user),
+    }
+}
+
+/// Returns a command for `change`, with a random badge for each `ChangeBadge`.
+fn build_command(state: &State, rng: &mut SmallRng, change: &Change) -> ChangeCommand {
+    let operations = change.operations.iter();
+    let assignments = operations.filter(|operation| matches!(operation, Operation::ChangeBadge(_)));
+    let badges = Vec::from_iter(assignments.map(|_| rng.random_range(1..60).to_string()));
+    let hashes = state.badges.hash_assignments(b"key", badges.iter().map(String::as_str)).unwrap();
+    ChangeCommand {
+        badges: (!badges.is_empty()).then(|| hashes.into()),
+        ..ChangeCommand::new(change)
+    }
+}
+
+/// Like [`apply_random_changes`], with the kinds of [`draw_identity_operation`] that `is_allowed` accepts.
+fn apply_identity_changes(
+    state: &mut State,
+    rng: &mut SmallRng,
+    (max_count, kind_count): (usize, u32),
+    is_allowed: impl Fn(&Operation) -> bool,
+) -> Change {
+    let operations = (0..rng.random_range(0..=max_count)).filter_map(|_| {
+        let operation =
+            Some(draw_identity_operation(rng, state, kind_count)).filter(&is_allowed)?;
+        let command = build_command(state, rng, &operation.clone().into());
+        let request = Request::new(rng.random::<u64>().to_string(), command);
+        state.apply_request(&request).is_ok().then_some(operation)
+    });
+    operations.collect()
+}
+
+/// Applies `request` with `preparations` and without. If it was prepared, returns whether that
+/// path committed it, and the result.
+fn compare_with_unprepared(
+    mut state: State,
+    request: &Request,
+    [first, second]: [Option<PreparedRequest>; 2],
+    seed: u64,
+) -> Option<(bool, CommandResult)> {
+    let (mut expected, mut actual) = (state.clone(), state.clone());
+    let result = expected.apply_request(request);
+    assert_eq!(actual.apply_prepared_request(request, first), result, "seed {seed}");
+    assert!(actual == expected && actual.encode() == expected.encode(), "seed {seed}");
+    let command = request.get_change_command().unwrap();
+    Some((state.commit_prepared(request, command, second?).is_some(), result))
+}
+
+#[test]
+fn a_prepared_sync_has_the_result_of_an_unprepared_one() {
+    let (initial, mut committed_count) = (create_state(), 0);
+    for seed in 0..SEED_COUNT {
+        let (mut rng, mut state) = (SmallRng::seed_from_u64(seed), initial.clone());
+        apply_identity_changes(&mut state, &mut rng, (60, 21), |_| true);
+        let change = apply_identity_changes(&mut state.clone(), &mut rng, (20, 14), |_| true);
+        let command = ChangeCommand {
+            base_version: rng.random_bool(0.2).then_some(state.snapshot.revision.version.0),
+            conflict_rule: ConflictRule::SkipSuperseded.into(),
+            is_unconfirmed: rng.random(),
+            ..build_command(&state, &mut rng, &change)
+        };
+        let sites = Vec::from_iter(rng.random_bool(0.2).then_some(1));
+        let request = Request { sites, ..Request::new("sync", command) };
+        let preparations = [(); 2].map(|()| state.prepare_request(&request));
+        let may_edit_identities = rng.random_bool(0.1);
+        apply_identity_changes(&mut state, &mut rng, (10, 26), |operation| {
+            may_edit_identities
+                || operation.get_name_change().is_none()
+                    && !matches!(operation, Operation::ChangeBadge(_))
+        });
+        let request = Request { time_ms: 1000, ..request };
+        let outcome = compare_with_unprepared(state, &request, preparations, seed);
+        committed_count += u64::from(outcome.is_some_and(|(is_committed, _)| is_committed));
+    }
+    assert!(committed_count > SEED_COUNT / 3, "{committed_count}");
+}
+
+/// Returns whether a sync stays prepared while `concurrent` commits.
+fn keeps_sync_prepared(concurrent: Operation) -> bool {
+    let mut state = create_state();
+    let rename = UpdateUser { user: "u1".into(), name: Some("Ida".into()), ..Default::default() };
+    let change = Change::from_iter([
+        RemoveUser { user: "u2".into() }.into(),
+        rename.into(),
+        Operation::add_user("Bo"),
+        ChangeBadge { user: "Ida".into() }.into(),
+        AddHeadset { user: "Bo".into(), headset: 1 }.into(),
+    ] as [Operation; 5]);
+    let command = build_command(&state, &mut SmallRng::seed_from_u64(0), &change);
+    let request = Request::new("sync", command.clone());
+    let prepared = state.prepare_request(&request).unwrap();
+    state.apply_request(&Request::new("concurrent", &Change::from(concurrent))).unwrap();
+    state.commit_prepared(&request, &command, prepared).is_some()
+}
+
+#[test]
+fn a_prepared_sync_stays_valid_after_a_mute_of_a_renamed_or_removed_user() {
+    assert!(["u1", "u2", "u3"].map(Operation::mute_user).into_iter().all(keeps_sync_prepared));
+}
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_prepared_sync_stays_valid_after_a_concurrent_addition() {
+    let is_prepared = keeps_sync_prepared(Operation::add_user("Eva"));
+    assert!(is_prepared, "known issue: the sync applies unprepared, and later changes wait");
+}
+
 /// Applies up to `max_count` changes of one operation, and returns the accepted operations.
 fn apply_random_changes(
     state: &mut State,
@@ -84,18 +214,14 @@ fn a_prepared_request_has_the_result_of_an_unprepared_one() {
             ..ChangeCommand::new(&apply_random_changes(&mut state.clone(), &mut rng, 30, 30))
         };
         let sites = Vec::from_iter(rng.random_bool(0.2).then_some(1));
-        let request = Request { sites, ..Request::new("roster", command.clone()) };
+        let request = Request { sites, ..Request::new("roster", command) };
         apply_random_changes(&mut state, &mut rng, 3, 45);
-        let (first, second) = (state.prepare_request(&request), state.prepare_request(&request));
+        let preparations = [(); 2].map(|()| state.prepare_request(&request));
         apply_random_changes(&mut state, &mut rng, 6, 45);
-
-        let (mut expected, mut actual) = (state.clone(), state.clone());
-        let result = expected.apply_request(&request);
-        assert_eq!(actual.apply_prepared_request(&request, first), result, "seed {seed}");
-        assert!(actual == expected && actual.encode() == expected.encode(), "seed {seed}");
-        if let Some(prepared) = second {
-            committed_count +=
-                u64::from(state.commit_prepared(&request, &command, prepared).is_some());
+        if let Some((is_committed, result)) =
+            compare_with_unprepared(state, &request, preparations, seed)
+        {
+            committed_count += u64::from(is_committed);
             rejected_count += u64::from(result.is_err());
         }
     }

@@ -6,7 +6,12 @@
 //! operations of the other users, the *remainder*, apply at the commit as any change does. The
 //! outcome equals that of [`Snapshot::apply_delta`], so no node needs to know whether another has
 //! prepared a change.
+//!
+//! *Identities* are the exception: a name depends on its namesakes, an id on earlier additions, and a
+//! badge on its other owners. The preparation settles them for all users, and is void if another
+//! change edits one.
 
+mod remainder;
 mod resolution;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,9 +20,11 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::*;
+use crate::operation::{AddDevice, AddUser};
 use crate::records::{decode_operation, split_operations};
 use crate::snapshot::collect_changed_keys;
-use resolution::{Resolution, resolve_records};
+pub use remainder::Remainder;
+use resolution::{Resolution, edits_identity, is_deferred, resolve_records};
 
 /// Stands for the change's version until its commit.
 const PENDING_VERSION: Version = Version(u64::MAX);
@@ -35,7 +42,7 @@ enum Owner {
 
 pub struct PreparedChange {
     base: Snapshot,
-    /// `base` after the operations of all users but `deferred_users`, at [`PENDING_VERSION`].
+    /// `base` after the change, at [`PENDING_VERSION`]. Of `deferred_users`, only the identities are valid.
     result: Snapshot,
     affected: Affected,
     encoded: Bytes,
@@ -47,21 +54,11 @@ pub struct PreparedChange {
     edited_rights: Vec<(ChannelId, UserId)>,
     /// The owners of the prepared operations that set a site.
     relocated_users: Vec<UserId>,
-}
-
-/// The part of a prepared change that applies at its commit.
-pub struct Remainder {
-    pub change: Change,
-    /// The position of each operation in the whole change.
-    indexes: Vec<usize>,
-    /// Their prepared results are void.
-    users: BTreeSet<UserId>,
-}
-
-impl Remainder {
-    pub fn has_user(&self, user: UserId) -> bool {
-        self.users.contains(&user)
-    }
+    edits_identities: bool,
+    /// An operation may have edited another user, or a speaker without its right.
+    has_side_effects: bool,
+    /// For each operation whose name denotes another user in `base`: that user, and the owner.
+    aliased_users: Vec<UserId>,
 }
 
 impl PreparedChange {
@@ -86,10 +83,14 @@ impl PreparedChange {
                 named_channels: FxHashSet::default(),
                 edited_rights: Vec::new(),
                 relocated_users: Vec::new(),
+                edits_identities: false,
+                has_side_effects: false,
+                aliased_users: Vec::new(),
             };
             // A failed operation may have left edits. Its user is deferred in the second attempt.
-            if prepared.apply_operations(&records, &resolutions)? {
+            if prepared.apply_operations(&records, &resolutions, max_version)? {
                 prepared.affected = prepared.result.diff(base);
+                prepared.record_side_effects();
                 return Some(prepared);
             }
             deferred_users = prepared.deferred_users;
@@ -97,23 +98,46 @@ impl PreparedChange {
     }
 
     /// Returns whether each operation that it tried has applied.
-    fn apply_operations(&mut self, records: &[&[u8]], resolutions: &[Resolution]) -> Option<bool> {
+    fn apply_operations(
+        &mut self,
+        records: &[&[u8]],
+        resolutions: &[Resolution],
+        max_version: Version,
+    ) -> Option<bool> {
         self.result.revision.version = PENDING_VERSION;
         let (mut edits, mut has_failed) = (RightEdits::default(), false);
+        // A rename or a removal may give a name of the base to another user.
+        let mut are_resolutions_valid = true;
         for (record, resolution) in records.iter().zip(resolutions) {
             let user = resolution.user.map(|(id, _)| id);
-            let (owner, has_applied) = match (user, resolution.operation) {
-                (Some(id), _) if self.deferred_users.contains(&id) => (Owner::User(id), true),
-                (Some(id), Some(operation)) => {
+            let (owner, has_applied) = match user.zip(resolution.operation) {
+                Some((id, operation)) if are_resolutions_valid => {
+                    let is_deferred = self.deferred_users.contains(&id);
                     self.named_channels.extend(operation.get_channels());
-                    (Owner::User(id), operation.apply_to(&mut self.result, id, &mut edits))
+                    let mut apply_operation =
+                        || operation.apply_to(&mut self.result, id, &mut edits);
+                    (Owner::User(id), is_deferred || apply_operation())
                 }
-                _ => self.apply_named_operation(&decode_operation(record)?, &mut edits)?,
+                _ => {
+                    let operation = decode_operation(record)?;
+                    let outcome =
+                        self.apply_named_operation(&operation, max_version, &mut edits)?;
+                    are_resolutions_valid &= !self.may_have_freed_name(&operation, outcome.0);
+                    outcome
+                }
             };
             self.owners.push(owner);
-            if !has_applied {
-                // Only a user of the base can be deferred.
-                has_failed |= self.deferred_users.insert(user?);
+            if let (Some(named), Owner::User(id)) = (user, owner)
+                && named != id
+            {
+                self.aliased_users.extend([named, id]);
+            }
+            match owner {
+                _ if has_applied => {}
+                Owner::User(id) if self.base.users.contains_key(&id) => {
+                    has_failed |= self.deferred_users.insert(id)
+                }
+                _ => return None,
             }
         }
         self.edited_rights = edits.collect_rights();
@@ -121,45 +145,109 @@ impl PreparedChange {
         Some(!has_failed)
     }
 
-    /// Returns the operation's owner, and false if it has failed.
+    /// An added user frees a name by qualifying that of its only namesake.
+    fn may_have_freed_name(&self, operation: &Operation, owner: Owner) -> bool {
+        match (operation, owner) {
+            (Operation::AddUser(_), Owner::User(id)) => self.result.users[&id].shares_name,
+            (Operation::AddDevice(_) | Operation::ChangeBadge(_), _) => false,
+            _ => edits_identity(operation),
+        }
+    }
+
+    /// Returns the operation's owner, and false if it has failed. Returns `None` if it has failed to
+    /// edit an identity.
     fn apply_named_operation(
         &mut self,
         operation: &Operation,
+        max_version: Version,
         edits: &mut RightEdits,
     ) -> Option<(Owner, bool)> {
         let Self { base, result, .. } = self;
-        let owner = match operation {
-            Operation::AddChannel(_) => Owner::Everyone,
-            Operation::AddUser(add) => {
-                // The new user would rename a namesake.
-                let namesakes = result.collect_namesakes(&add.name);
-                namesakes.iter().all(|user| user.id.0 > base.created.user_count).then_some(())?;
-                Owner::User(UserId(result.created.user_count + 1))
+        let is_identity_edit = edits_identity(operation);
+        let id = match operation {
+            Operation::AddChannel(_) => None,
+            Operation::AddUser(AddUser { id, .. }) | Operation::AddDevice(AddDevice { id, .. }) => {
+                Some(UserId(id.unwrap_or(result.created.user_count + 1)))
             }
             _ => match result.find_user(operation.get_user_name()?) {
-                Some(user) => Owner::User(user.id),
-                None => return Some((Owner::Unknown, true)),
+                Some(user) => Some(user.id),
+                None => return (!is_identity_edit).then_some((Owner::Unknown, true)),
             },
         };
-        if let (Owner::User(id), true) = (owner, operation.affects_site_sizes()) {
-            self.relocated_users.push(id);
+        let owner = id.map_or(Owner::Everyone, Owner::User);
+        if let Some(user) = id.and_then(|id| base.users.get(&id))
+            && (is_deferred(user, max_version) || self.deferred_users.contains(&user.id))
+        {
+            self.deferred_users.insert(user.id);
+            if !is_identity_edit {
+                return Some((owner, true));
+            }
         }
+        self.edits_identities |= is_identity_edit;
+        self.has_side_effects |= is_identity_edit
+            || matches!(
+                operation,
+                Operation::Mute(_) | Operation::Unmute(_) | Operation::RevokeHeadset(_)
+            );
+        self.relocated_users.extend(id.filter(|_| operation.affects_site_sizes()));
         operation.visit_names(|kind, _, name| {
             if kind == EntityKind::Channel {
                 self.named_channels.extend(base.channel_ids.get(&fold_name(name)));
             }
         });
-        Some((owner, result.apply_operation(operation, edits).is_ok()))
+        let has_applied = result.apply_operation(operation, edits).is_ok();
+        (has_applied || !is_identity_edit).then_some((owner, has_applied))
+    }
+
+    /// Defers the users whose call or holding the change has affected, and records the rights whose
+    /// speaker it has renamed, muted or unmuted.
+    fn record_side_effects(&mut self) {
+        if !self.has_side_effects {
+            return;
+        }
+        let users = self.affected.users.iter().filter_map(|id| self.base.users.get(id));
+        let get_links = |user: &Arc<User>| (user.holder, user.device);
+        for old in users {
+            let new = self.result.users.get(&old.id);
+            if old.call.is_some() || get_links(old) != new.map(get_links).unwrap_or_default() {
+                self.deferred_users.insert(old.id);
+            }
+            if let Some(user) = new.filter(|new| {
+                has_new_name(old, new)
+                    || (old.muted, old.unmuted_since) != (new.muted, new.unmuted_since)
+            }) {
+                let channels = user.iter_memberships();
+                let is_speaker =
+                    |id: &ChannelId| self.result.get_speak_right(user.id, *id).is_some();
+                self.edited_rights.extend(channels.filter(is_speaker).map(|id| (id, user.id)));
+            }
+        }
+        self.edited_rights.sort_unstable();
+        // A removal does not name the channels that its checks read.
+        self.named_channels.extend(self.affected.channels.iter().filter(|id| !id.is_call()));
+    }
+
+    /// Returns the prepared result of user `id` of the base, if the change has assigned its name.
+    fn find_renamed_user(&self, id: UserId) -> Option<&Arc<User>> {
+        let (old, new) = self.base.users.get(&id).zip(self.result.users.get(&id))?;
+        has_new_name(old, new).then_some(new)
+    }
+
+    /// Returns whether an operation's name passes to or from a user of `remainder` within the change.
+    /// A check by the base's names then needs the whole change.
+    pub fn has_aliased_user(&self, remainder: &Remainder) -> bool {
+        self.aliased_users.iter().any(|id| remainder.has_user(*id))
     }
 
     pub fn get_encoded_change(&self) -> &Bytes {
         &self.encoded
     }
 
-    /// Returns the effect of the prepared operations, for checks. Its versions and its delta mean nothing.
+    /// Returns the effect of the prepared operations, for checks. Its versions mean nothing, and its
+    /// delta has only the whole change.
     pub fn build_preview(&self) -> Applied {
         let (snapshot, affected) = (self.result.clone(), self.affected.clone());
-        Applied { snapshot, affected, delta: Delta::default() }
+        Applied { snapshot, affected, delta: Delta::from_encoded_change(self.encoded.clone()) }
     }
 
     /// Returns the operations that the preparation has applied.
@@ -210,12 +298,19 @@ impl PreparedChange {
         if current.revision.lineage != base.revision.lineage
             || current.revision < base.revision
             || !has_same_sites
-            || (!has_same_users && result.created.user_count != base.created.user_count)
+            || (!has_same_users && self.edits_identities)
             || (!has_same_channels && result.created.channel_count != base.created.channel_count)
         {
             return None;
         }
         let changed = current.diff(base);
+        let has_new_badge = |id: &UserId| {
+            let [old, new] = [base, current].map(|side| Some(side.users.get(id)?.badge_serial));
+            old != new
+        };
+        if self.edits_identities && changed.users.iter().any(has_new_badge) {
+            return None;
+        }
         for id in &changed.channels {
             let [old, new] = [base, current].map(|side| side.channels.get(id));
             let [old_settings, new_settings] = [old, new].map(|channel| {
@@ -246,11 +341,9 @@ impl PreparedChange {
         if retained.operations.len() == remainder.indexes.len() {
             return self.encoded.clone();
         }
-        let mut retained = retained.operations.iter().peekable();
-        let operations = remainder.change.operations.iter().zip(&remainder.indexes);
+        let operations = remainder.match_retained(retained);
         let mut omitted = operations
-            .filter(|(operation, _)| retained.next_if_eq(operation).is_none())
-            .map(|(_, index)| *index)
+            .filter_map(|(index, _, is_retained)| (!is_retained).then_some(index))
             .peekable();
         let mut encoded = Vec::with_capacity(self.encoded.len());
         for (index, record) in self.iter_records().enumerate() {
@@ -276,6 +369,7 @@ impl PreparedChange {
                     rest = next;
                     continue;
                 }
+                (!edits_identity(&decode_operation(record)?)).then_some(())?;
                 omitted.insert(index);
                 match *owner {
                     Owner::User(id) if id.0 <= self.base.created.user_count => _ = users.insert(id),
@@ -303,7 +397,7 @@ impl PreparedChange {
         [current, partial]: [&Snapshot; 2],
         inspect: impl FnOnce(&Snapshot, &Snapshot) -> bool,
     ) -> Option<(Snapshot, Affected)> {
-        let Self { base, result, mut affected, mut edited_rights, .. } = self;
+        let Self { base, result, mut affected, mut edited_rights, edits_identities, .. } = self;
         let changed_users = collect_changed_keys(&current.users, &partial.users, true);
         changed_users.iter().all(|id| remainder.has_user(*id)).then_some(())?;
         let mut merged = Snapshot {
@@ -311,13 +405,14 @@ impl PreparedChange {
             channels: result.channels.clone(),
             ..partial.clone()
         };
-        if result.created.user_count != base.created.user_count {
+        if edits_identities {
             merged.created.user_count = result.created.user_count;
-            (merged.user_ids, merged.number_ids) =
-                (result.user_ids.clone(), result.number_ids.clone());
         }
-        let channel_ids = collect_changed_keys(&base.channels, &partial.channels, true);
-        let mut members = BTreeMap::from_iter(channel_ids.into_iter().map(|id| (id, Vec::new())));
+        // The remainder may return a channel to its state in the base, as when it ends a newer call.
+        let channel_ids = [&base, current]
+            .into_iter()
+            .flat_map(|side| collect_changed_keys(&side.channels, &partial.channels, true));
+        let mut members = BTreeMap::from_iter(channel_ids.map(|id| (id, Vec::new())));
         edited_rights.retain(|(channel, user)| {
             let is_void = remainder.has_user(*user);
             if is_void {
@@ -368,6 +463,11 @@ impl PreparedChange {
     }
 }
 
+/// An assignment allocates a name even if it repeats the old one.
+fn has_new_name(old: &User, new: &User) -> bool {
+    !Arc::ptr_eq(&old.name, &new.name)
+}
+
 /// Returns the settings of `source`, its entries for `users`, and the other entries of `prepared`.
 fn merge_channel(prepared: &Channel, source: &Channel, users: &[UserId]) -> Arc<Channel> {
     let (mut listeners, mut speakers) = (prepared.listeners.clone(), prepared.speakers.clone());
@@ -391,7 +491,7 @@ fn assign_version(snapshot: &mut Snapshot, ids: &[UserId], rights: &[(ChannelId,
     let assign = |field: &mut Version| *field = (*version).min(*field);
     let mut assign_to_users = || {
         for id in ids {
-            let user = Arc::make_mut(&mut users[id]);
+            let Some(user) = users.get_mut(id).map(Arc::make_mut) else { continue };
             let ended = user.ended_right_id.as_mut().map(|id| &mut id.created_at);
             [&mut user.changed_at, &mut user.unmuted_since]
                 .into_iter()

@@ -120,6 +120,14 @@ impl Snapshot {
 
     pub(super) fn remove_user(&mut self, name: &str, edits: &mut RightEdits) -> EditResult {
         let id = self.resolve_user(name)?;
+        self.detach_user(id, edits)?;
+        self.release_user_name(id)?;
+        self.remove_user_record(id);
+        Ok(())
+    }
+
+    /// Ends the holding, the call and the memberships of user `id`.
+    pub(super) fn detach_user(&mut self, id: UserId, edits: &mut RightEdits) -> EditResult {
         if let Some(slot) = &self.users[&id].line {
             return Err(OperationError::InvalidLine(format!(
                 "it belongs to line {:?}; drop the call, or let an admin remove the line",
@@ -131,11 +139,13 @@ impl Snapshot {
         for channel in self.users[&id].channels.clone() {
             self.remove_member(id, channel, edits);
         }
-        self.release_user_name(id)?;
+        Ok(())
+    }
+
+    pub(super) fn remove_user_record(&mut self, id: UserId) {
         self.users.remove(&id);
         self.browser_users.remove(&id);
         self.external_users.remove(&id);
-        Ok(())
     }
 
     pub(super) fn set_muted(&mut self, name: &str, muted: bool) -> EditResult {

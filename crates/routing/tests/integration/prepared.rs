@@ -27,6 +27,53 @@ fn generate_roster_operation() -> impl Strategy<Value = Operation> {
     })
 }
 
+/// Few names and numbers, so that people become and cease to be namesakes.
+fn generate_identity_operation() -> impl Strategy<Value = Operation> {
+    let names = proptest::sample::select(&["Jan", "Bo", "Kim", "Liv", "1", "2"]);
+    (0..20, 0..12usize, names.clone(), names, 0..8).prop_map(|(kind, index, old, new, number)| {
+        let number = format!("N{number}");
+        let user = match index {
+            0..7 => index.to_string(),
+            7..9 => old.into(),
+            _ => qualify_name(old, &number),
+        };
+        let (name, number) = (Some(new.to_owned()), Some(number));
+        match kind {
+            0..3 => AddUser { name: new.into(), number, ..Default::default() }.into(),
+            3..6 => UpdateUser { user, name, number, ..Default::default() }.into(),
+            6..8 => UpdateUser { user, name, ..Default::default() }.into(),
+            8 => RemoveUser { user }.into(),
+            9 => ChangeBadge { user }.into(),
+            10 => AddHeadset { user, headset: 1 }.into(),
+            11 => AddDevice { label: format!("unit {}", index % 2), ..Default::default() }.into(),
+            12 => RemoveUser { user: format!("unit {}", index % 2) }.into(),
+            16 => Operation::mute_user(&user),
+            17 => Operation::unmute_user(&user),
+            18 => RevokeHeadset { user, headset: 1 }.into(),
+            19 => {
+                AddUser { name: new.into(), number, id: Some(index as u32), ..Default::default() }
+                    .into()
+            }
+            _ => Operation::join_channel(&user, &(index % CHANNEL_COUNT).to_string(), kind == 13),
+        }
+    })
+}
+
+/// Mutes, calls and sign-ins of the users of [`generate_identity_operation`].
+fn generate_status_operation() -> impl Strategy<Value = Operation> {
+    (0..8, generate_identity_operation(), 0..7usize).prop_map(|(kind, named, other)| {
+        let (user, other) =
+            (named.get_user_name().unwrap_or_default().to_owned(), other.to_string());
+        match kind {
+            0..4 => Operation::mute_user(&user),
+            4 => StartCall { caller: user, callee: other }.into(),
+            5 => EndCall { user }.into(),
+            6 => SignIn { device: "unit 0".into(), user }.into(),
+            _ => Operation::join_channel(&user, "1", false),
+        }
+    })
+}
+
 /// Applies each valid operation as its own change. Returns the result and those operations.
 fn apply_valid(snapshot: &Snapshot, mut operations: Vec<Operation>) -> (Snapshot, Change) {
     let mut snapshot = snapshot.clone();
@@ -72,18 +119,60 @@ fn a_change_that_several_threads_prepare_and_hash_equals_an_unprepared_one() {
 
 #[test]
 fn a_prepared_change_equals_an_unprepared_one() {
-    let mut runner = TestRunner::deterministic();
     let strategy = (
         vec(generate_operation(), 0..30),
         vec(generate_roster_operation(), 1..80),
         vec(prop_oneof![generate_operation(), generate_roster_operation()], 0..8),
     );
+    let completed_count = compare_with_unprepared(strategy, false);
+    assert!(completed_count > CASE_COUNT / 2, "{completed_count}");
+}
+
+#[test]
+fn a_prepared_change_of_identities_equals_an_unprepared_one() {
+    let strategy = (
+        vec(prop_oneof![generate_identity_operation(), generate_status_operation()], 0..40),
+        vec(
+            prop_oneof![3 => generate_identity_operation(), 1 => generate_roster_operation()],
+            1..40,
+        ),
+        vec(
+            prop_oneof![30 => generate_status_operation(), 1 => generate_identity_operation()],
+            0..10,
+        ),
+    );
+    let completed_count = compare_with_unprepared(strategy, true);
+    assert!(completed_count > CASE_COUNT * 2 / 3, "{completed_count}");
+}
+
+#[test]
+fn a_channel_that_the_remainder_returns_to_its_base_is_affected() {
+    let base = create_snapshot();
+    let call = StartCall { caller: "1".into(), callee: "2".into() }.into();
+    for concurrent in [call, Operation::join_channel("1", "2", true)] {
+        let current = base.apply_change(&concurrent.into()).unwrap().snapshot;
+        let change = Change::from(Operation::from(RemoveUser { user: "1".into() }));
+        let prepared = PreparedChange::new(&base, change.encode().into(), base.revision.version);
+        let expected = current.apply_change(&change).unwrap();
+        let batch = current.apply_prepared_deltas(&[expected.delta], &mut vec![prepared.unwrap()]);
+        assert_eq!(batch.unwrap().affected, expected.affected);
+    }
+}
+
+/// `strategy` gives the operations before the preparation, those of the change, and the concurrent
+/// ones. Unless `is_planned_on_base`, the change predates the first of these. Returns the number of
+/// cases that completed as prepared.
+fn compare_with_unprepared(
+    strategy: impl Strategy<Value = (Vec<Operation>, Vec<Operation>, Vec<Operation>)>,
+    is_planned_on_base: bool,
+) -> usize {
+    let mut runner = TestRunner::deterministic();
     let initial = create_snapshot().apply_change(&Operation::add_site("North").into());
     let (initial, mut completed_count) = (initial.unwrap().snapshot, 0);
     for _ in 0..CASE_COUNT {
         let (earlier, roster, concurrent) = strategy.new_tree(&mut runner).unwrap().current();
         let (base, _) = apply_valid(&initial, earlier);
-        let (_, staged) = apply_valid(&initial, roster);
+        let (_, staged) = apply_valid(if is_planned_on_base { &base } else { &initial }, roster);
         let (current, _) = apply_valid(&base, concurrent);
         // The control group omits the operations that other changes have superseded.
         let (_, committed) = apply_valid(&current, staged.operations.clone());
@@ -97,8 +186,15 @@ fn a_prepared_change_equals_an_unprepared_one() {
 
         let Some(prepared) = prepare() else { continue };
         let Some(remainder) = prepared.select_remainder(&current) else { continue };
-        let (_, retained) = apply_valid(&current, remainder.change.operations.clone());
-        let partial = current.apply_remainder(&retained, None).unwrap();
+        let retained = match committed == staged {
+            true => remainder.change.clone(),
+            false if is_planned_on_base => continue,
+            false => apply_valid(&current, remainder.change.operations.clone()).1,
+        };
+        let Some(partial) = current.apply_remainder(&prepared, (&remainder, &retained), None)
+        else {
+            continue;
+        };
         let mut usage = Usage::new(&prepared.build_preview().snapshot);
         let Some(actual) = current.complete_change(prepared, &remainder, &partial, &mut usage)
         else {
@@ -109,5 +205,5 @@ fn a_prepared_change_equals_an_unprepared_one() {
         assert_eq!(usage, Usage::new(&expected.snapshot));
         completed_count += 1;
     }
-    assert!(completed_count > CASE_COUNT / 2, "{completed_count}");
+    completed_count
 }

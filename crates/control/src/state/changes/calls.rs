@@ -13,7 +13,7 @@ use crate::state::headset_commands::ACTOR_PREFIX;
 const MAX_SEARCHED_RECORD_COUNT: usize = 10_000;
 
 /// Returns the operations that start each such call again after `applied`.
-pub(super) fn derive_continuations(state: &State, applied: &Applied) -> Vec<Operation> {
+pub(in crate::state) fn derive_continuations(state: &State, applied: &Applied) -> Vec<Operation> {
     let (before, after) = (&state.snapshot, &applied.snapshot);
     let has_lost_device = |user: &User| {
         let new = after.users.get(&user.id);

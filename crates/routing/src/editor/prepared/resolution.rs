@@ -23,11 +23,26 @@ pub(super) struct Resolution {
 fn is_preparable(operation: &Operation) -> bool {
     use Operation::*;
     match operation {
-        UpdateUser(update) => update.name.is_none() && update.number.is_none(),
-        AddUser(add) => add.id.is_none(),
         AddChannel(add) => add.id.is_none(),
-        _ => matches!(operation, Join(_) | Leave(_) | Move(_)),
+        Join(_) | Leave(_) | Move(_) | UpdateUser(_) | Mute(_) | Unmute(_) => true,
+        AddHeadset(_) | RevokeHeadset(_) => true,
+        _ => edits_identity(operation),
     }
+}
+
+/// Returns whether `operation` edits which users exist, or their names, numbers or badges.
+pub(super) fn edits_identity(operation: &Operation) -> bool {
+    use Operation::*;
+    match operation {
+        UpdateUser(update) => update.name.is_some() || update.number.is_some(),
+        _ => matches!(operation, AddUser(_) | AddDevice(_) | RemoveUser(_) | ChangeBadge(_)),
+    }
+}
+
+/// Returns whether the operations of `user` apply only at the commit.
+pub(super) fn is_deferred(user: &User, max_version: Version) -> bool {
+    let is_ordinary = user.is_employee() || user.kind == UserKind::Device;
+    user.changed_at > max_version || user.call.is_some() || !is_ordinary
 }
 
 /// Returns one item for each of `records`; `None` if one of them cannot be prepared.
@@ -47,12 +62,9 @@ pub(super) fn resolve_records(
 }
 
 fn resolve_operation(base: &Snapshot, operation: &Operation, max_version: Version) -> Resolution {
-    let name = operation.get_user_name().filter(|_| !matches!(operation, Operation::AddUser(_)));
-    let user = name.and_then(|name| base.find_user(name)).map(|user| {
-        (user.id, user.changed_at > max_version || user.call.is_some() || !user.is_employee())
-    });
+    let user = operation.get_user_name().and_then(|name| base.find_user(name));
     let find_channel = |name: &str| base.channel_ids.get(&fold_name(name));
-    let operation = user.and_then(|_| match operation {
+    let operation = user.filter(|user| user.is_employee()).and_then(|_| match operation {
         Operation::Join(join) => Some(ResolvedOperation::Join {
             channel: find_channel(&join.channel)?,
             may_speak: !join.listen_only,
@@ -63,7 +75,7 @@ fn resolve_operation(base: &Snapshot, operation: &Operation, max_version: Versio
         }
         _ => None,
     });
-    Resolution { user, operation }
+    Resolution { user: user.map(|user| (user.id, is_deferred(user, max_version))), operation }
 }
 
 impl ResolvedOperation {

@@ -123,6 +123,20 @@ impl View {
         listed.or_else(|| self.summaries.get(&channel)?.get_speak_right(talker))
     }
 
+    /// Returns the speakers of `slice` whose right began after `version`. A summary omits muted ones.
+    pub fn iter_later_speakers<'a>(
+        &'a self,
+        slice: &'a ChannelSlice,
+        version: Version,
+    ) -> impl Iterator<Item = UserId> {
+        let listed =
+            slice.speakers.iter().filter(move |(_, speaker)| speaker.speak_since > version);
+        let runs = self.summaries.get(&slice.id).into_iter();
+        listed
+            .map(|(user, _)| *user)
+            .chain(runs.flat_map(move |runs| runs.iter_later_speakers(version)))
+    }
+
     /// Returns the route for the user's own frames; `None` if muted or without a speak right.
     pub fn get_talk_route(&self, channel: ChannelId) -> Option<Route> {
         let (lineage, talker) = (self.revision.lineage, self.user.id);

@@ -10,13 +10,12 @@ use imbl::ordmap::DiffItem;
 
 use crate::*;
 
-/// A channel with more speakers is summarized, unless it is safety-critical.
+/// A channel with more speakers is summarized.
 pub const MAX_LISTED_SPEAKER_COUNT: usize = 32;
 
 impl ChannelSlice {
-    /// Members of a safety-critical channel supervise its speakers by name.
     pub fn needs_summary(&self) -> bool {
-        self.speakers.len() > MAX_LISTED_SPEAKER_COUNT && !self.safety_critical
+        self.speakers.len() > MAX_LISTED_SPEAKER_COUNT
     }
 
     /// Returns the slice at version `changed_at`, with no speaker but `user`.
@@ -64,6 +63,13 @@ impl SpeakerRuns {
         let id = u64::from(user.0);
         let (_, &(end, speak_since)) = self.runs.get_prev(&id)?;
         (id < end).then_some(SpeakRight { speak_since, muted: false })
+    }
+
+    /// Returns the users whose right began after `version`.
+    pub(crate) fn iter_later_speakers(&self, version: Version) -> impl Iterator<Item = UserId> {
+        let runs = self.runs.iter().filter(move |(_, (_, speak_since))| *speak_since > version);
+        runs.flat_map(|(start, (end, _))| *start..*end)
+            .map_while(|id| id.try_into().ok().map(UserId))
     }
 
     /// Returns false if `newer` only adds runs, and so has ended no right.

@@ -126,7 +126,9 @@ impl Presence {
             self.current.insert(channel.id, (report.clone(), sites));
         }
         self.has_unknown_member = view.channels.iter().any(|channel| {
-            self.current.get(&channel.id).is_some_and(|(report, _)| lacks_joiner(report, channel))
+            self.current
+                .get(&channel.id)
+                .is_some_and(|(report, _)| lacks_joiner(report, view, channel))
         });
     }
 }
@@ -136,10 +138,9 @@ fn is_listed(report: &Reachability, user: UserId) -> bool {
 }
 
 /// Returns whether a talker of `channel` may have missed the revision in which it joined.
-fn lacks_joiner(report: &Reachability, channel: &ChannelSlice) -> bool {
+fn lacks_joiner(report: &Reachability, view: &View, channel: &ChannelSlice) -> bool {
     report.revision.filter(|_| report.is_behind).is_some_and(|revision| {
-        channel.speakers.iter().any(|(user, speaker)| {
-            speaker.speak_since > Revision::from(revision).version && !is_listed(report, *user)
-        })
+        let mut joiners = view.iter_later_speakers(channel, Revision::from(revision).version);
+        joiners.any(|user| !is_listed(report, user))
     })
 }

@@ -3,7 +3,7 @@
 use quayvox_control::EffectTracker;
 use quayvox_headset::{Event, TalkMode};
 use quayvox_protocol::storage::DiskState;
-use quayvox_routing::operation::UpdateUser;
+use quayvox_routing::operation::{UpdateChannel, UpdateUser};
 use quayvox_routing::{MAX_LISTED_SPEAKER_COUNT, Operation, UserId};
 
 use crate::testbed::*;
@@ -29,6 +29,22 @@ fn start_large_crew(client_count: usize) -> Testbed {
 fn has_current_view(testbed: &Testbed) -> bool {
     let revision = testbed.clients[LISTENER].engine.get_view().unwrap().revision;
     revision == testbed.control.get_state().snapshot.revision
+}
+
+#[test]
+fn a_summary_of_a_safety_critical_channel_has_its_later_speakers() {
+    let mut testbed = start_large_crew(2);
+    let (channel, safety_critical) = ("crew".into(), Some(true));
+    testbed.apply_change([UpdateChannel { channel, safety_critical, ..Default::default() }.into()]);
+    let version = testbed.control.get_state().snapshot.revision.version;
+    testbed
+        .apply_change([Operation::add_user("Ida"), Operation::join_channel("Ida", "crew", false)]);
+    testbed.advance_millis(500);
+    let view = testbed.clients[LISTENER].engine.get_view().unwrap();
+    let slice = view.get_channel(CREW).unwrap();
+    assert!(slice.safety_critical && slice.speakers.len() == 1);
+    let joiner = testbed.control.get_state().snapshot.find_user("Ida").unwrap().id;
+    assert_eq!(Vec::from_iter(view.iter_later_speakers(slice, version)), [joiner]);
 }
 
 #[test]

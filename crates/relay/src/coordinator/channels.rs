@@ -1,7 +1,7 @@
 //! Derives, from the snapshot and from presence, where each channel's frames go and who can be
 //! reached on it. Only channels with a member attached at this site are tracked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quayvox_protocol::time::LocalTime;
@@ -23,6 +23,10 @@ const REFRESH_DELAY: Duration = Duration::from_millis(20);
 /// return, spends its time on refreshes, and stays overloaded.
 const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(100);
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+/// Other inputs wait while this many members are visited, about 3 ms. Further channels follow after
+/// `CONTINUATION_DELAY`.
+const MAX_MEMBERS_PER_INPUT: usize = 2000;
+const CONTINUATION_DELAY: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub(super) struct TrackedChannel {
@@ -41,6 +45,8 @@ pub(super) struct Channels {
     pub tracked: BTreeMap<ChannelId, TrackedChannel>,
     dirty: BTreeSet<ChannelId>,
     deferred: BTreeSet<ChannelId>,
+    /// The channels whose refresh is due, and has yielded to other inputs.
+    due: VecDeque<ChannelId>,
     is_all_deferred: bool,
     next_batch_at: LocalTime,
 }
@@ -176,15 +182,28 @@ impl Coordinator {
     }
 
     pub(super) fn refresh_deferred_channels(&mut self, now: LocalTime) {
-        if std::mem::take(&mut self.channels.is_all_deferred) {
-            self.channels.deferred.extend(self.channels.tracked.keys());
+        if self.channels.due.is_empty() {
+            if std::mem::take(&mut self.channels.is_all_deferred) {
+                self.channels.deferred.extend(self.channels.tracked.keys());
+            }
+            self.channels.due.extend(std::mem::take(&mut self.channels.deferred));
+            let member_count: usize =
+                self.channels.due.iter().map(|id| self.count_members(*id)).sum();
+            let interval = REFRESH_INTERVAL_PER_MEMBER * member_count as u32;
+            self.channels.next_batch_at = now + interval.min(MAX_REFRESH_INTERVAL);
         }
-        let (mut interval, unknown_sites) = (Duration::ZERO, self.collect_unknown_sites());
-        while let Some(id) = self.channels.deferred.pop_first() {
-            interval += REFRESH_INTERVAL_PER_MEMBER * self.count_members(id) as u32;
+        let (mut member_count, unknown_sites) = (0, self.collect_unknown_sites());
+        while let Some(id) =
+            self.channels.due.pop_front_if(|_| member_count < MAX_MEMBERS_PER_INPUT)
+        {
+            member_count += self.count_members(id);
             self.refresh_channel(now, id, &unknown_sites);
         }
-        self.channels.next_batch_at = now + interval.min(MAX_REFRESH_INTERVAL);
+        if !self.channels.due.is_empty() {
+            self.timers.schedule(Timer::ChannelRefresh, now + CONTINUATION_DELAY);
+        } else if self.channels.is_all_deferred || !self.channels.deferred.is_empty() {
+            self.schedule_channel_refresh(now);
+        }
     }
 
     fn refresh_channel(&mut self, now: LocalTime, id: ChannelId, unknown_sites: &BTreeSet<SiteId>) {

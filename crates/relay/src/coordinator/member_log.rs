@@ -67,8 +67,10 @@ impl MemberLog {
         list_headsets: impl Fn(&User, &mut Vec<ListedHeadset>),
         oldest_serials: [u64; 2],
     ) {
-        for user in &channel.listeners {
-            self.entries.entry(*user).or_default();
+        // A member with no headset has no entry, so an offline roster costs one lookup for each.
+        let has_headset = |user: &User| !user.headsets.is_empty() || user.device.is_some();
+        for id in channel.listeners.iter().filter(|id| get_user(**id).is_some_and(has_headset)) {
+            self.entries.entry(*id).or_default();
         }
         let (mut headsets, mut present_count) = (Vec::new(), 0);
         self.entries.retain(|&id, entry| {

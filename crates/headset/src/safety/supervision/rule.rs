@@ -77,12 +77,12 @@ impl Assessment {
 
 impl Observer<'_> {
     pub fn may_speak(&self, user: UserId) -> bool {
-        self.slice.get_speak_right(user).is_some_and(|right| !right.muted)
+        self.view.get_speak_right(user, self.slice.id).is_some_and(|right| !right.muted)
     }
 
     /// A relay that lags omits a recent joiner, which must not pass for a planned departure.
     pub fn is_member(&self, user: UserId, member: &Member) -> bool {
-        let joined_at = (self.slice.get_speak_right(user))
+        let joined_at = (self.view.get_speak_right(user, self.slice.id))
             .map(|right| Revision { version: right.speak_since, ..self.view.revision });
         let Some((revision, listed_at)) = self.newest_list else { return true };
         // A relay that is cut off from the control group learns of a joiner from the joiner itself.

@@ -11,8 +11,8 @@ use quayvox_routing::*;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::block_in_place;
 
+use super::file_request::build_file_id;
 use super::prelude::*;
-use super::uploads::build_file_id;
 use crate::announcements::{FRAME_DURATION, Talker, run_announcement};
 use crate::http::Body;
 

@@ -12,6 +12,7 @@ mod directory;
 mod enrolments;
 mod evacuations;
 mod explain;
+mod file_request;
 mod guests;
 mod history;
 mod lines;

@@ -1,30 +1,26 @@
 //! Roster import and export. A request's body is the CSV or XLSX file itself.
 
+mod apply;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use axum::http::header::CONTENT_TYPE;
-use quayvox_api::types::{
-    Acknowledgement, ChangeRequest, ErrorCode, RosterAcknowledgement, Schedule,
-};
+use quayvox_api::types::{ErrorCode, Schedule};
 use quayvox_api::{generate_key, parse_time};
-use quayvox_control::{ChangeCommand, Command, ConflictRule, EffectTracker, Request};
 use quayvox_roster::{
     ChannelFlags, ExportFormat, Plan, PlanOptions, Roster, RosterPreview, UserChange,
     resembles_name,
 };
-use quayvox_routing::{Change, Operation, Revision, Snapshot, UserId, Version};
+use quayvox_routing::{Operation, Snapshot, Version};
 use serde::Deserialize;
 use tokio::sync::SemaphorePermit;
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
 
-use super::changes::{authorize_retry, build_change_command, reject_as_conflict};
+use super::changes::reject_as_conflict;
 use super::prelude::*;
 use super::schedules::add_schedule;
-use super::uploads::{
-    build_file_id, check_expected_version, find_base_snapshot, join_first_items, parse_upload,
-};
-use crate::analysis::effect::create_tracker;
+use super::uploads::{find_base_snapshot, join_first_items, parse_upload};
 use crate::analysis::name_ids::{NameIds, Reference, find_entity_id, require_entity_name};
 use crate::analysis::safety::SafetyRisks;
 use crate::http::Body;
@@ -34,13 +30,10 @@ use crate::scheduler::earlier_runs::Assignments;
 /// A roster with more names keeps the parser's permit until its request ends.
 const MAX_CONCURRENT_NAME_COUNT: usize = 50_000;
 
-/// The number of earlier changes whose effect a roster that alters nothing checks.
-const MAX_CHECKED_VERSION_COUNT: usize = 8;
-
 pub fn build_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(preview_roster))
-        .routes(routes!(apply_roster))
+        .routes(routes!(apply::apply_roster))
         .routes(routes!(schedule_roster))
         .routes(routes!(export_roster))
 }
@@ -129,7 +122,7 @@ impl RosterQuery {
         })
     }
 
-    /// Returns [`Request::superseded_reports`]. A run after `base_version` is kept, as any later
+    /// Returns `Request::superseded_reports`. A run after `base_version` is kept, as any later
     /// change is.
     fn build_superseded_reports(
         &self,
@@ -258,201 +251,6 @@ async fn preview_roster(
         plan.preview.cancelled_moves = list_cancelled_moves(&reports);
         Json(plan.preview).into_response()
     }))
-}
-
-/// Apply a roster atomically
-///
-/// A roster that alters nothing is acknowledged with the current version.
-#[utoipa::path(post, path = "/v1/rosters/apply", params(RosterQuery),
-    request_body(content_type = "application/octet-stream"),
-    responses((status = OK, body = RosterAcknowledgement)))]
-async fn apply_roster(
-    caller: Dispatcher,
-    Query(query): Query<RosterQuery>,
-    Body(file): Body,
-) -> JsonResult<RosterAcknowledgement> {
-    if query.at.is_some() {
-        return Err(HttpError::invalid("at is a parameter of /v1/rosters/schedule"));
-    }
-    let (_permit, roster) = query.parse_roster(&file).await?;
-    let key = query.key.clone().unwrap_or_else(generate_key);
-    let verb = if query.replace { "replace members with" } else { "apply" };
-    let intent = format!("{verb} roster {}", build_file_id(&file, query.sheet.as_deref()));
-    // A roster that changes nothing takes no version, but its key needs a result too.
-    let empty_command = Command::LogAdministration(format!("{intent}, which changes nothing"));
-    let template = ChangeCommand {
-        intent: Some(intent),
-        roster_scope: Some(get_roster_scope(&roster)),
-        ..Default::default()
-    };
-    let hidden_row_count = roster.get_hidden_row_count();
-    let acknowledge = |Revision { lineage, version }, skipped_users| {
-        let acknowledgement = Acknowledgement { version, lineage, key: key.clone() };
-        RosterAcknowledgement {
-            acknowledgement,
-            is_empty: false,
-            lagging_version: None,
-            skipped_users,
-            cancelled_moves: Vec::new(),
-            kept_users: Vec::new(),
-            hidden_row_count,
-        }
-    };
-    let submit_empty_roster = async |skipped_users, superseded_reports| {
-        let request = Request { superseded_reports, ..Request::new(&key, empty_command.clone()) };
-        let revision = caller.submit_request(request).await?;
-        let lagging_version =
-            block_in_place(|| find_lagging_version(&caller.get_state(), &roster, revision));
-        Ok(Json(RosterAcknowledgement {
-            is_empty: true,
-            lagging_version,
-            ..acknowledge(revision, skipped_users)
-        }))
-    };
-    // Plans the roster again, on the routes that its first attempt met. A replay of the whole audit log
-    // could outlast each retry, so it needs a cached base.
-    let derive_skipped_users = |before: Revision| {
-        let version = query.base_version.filter(|_| query.skip_conflicts)?;
-        block_in_place(|| {
-            let mut state = NodeState::clone(&caller.get_state());
-            let base =
-                caller.server.previews.find_snapshot(&state, Version(version)).or_else(|| {
-                    state
-                        .snapshot_cache
-                        .replay_from_cache(&state, Revision::new(before.lineage.0, version))
-                })?;
-            let mut later = (state.audit.iter_from(base.revision))
-                .filter(|record| record.get_revision() > base.revision)
-                .take_while(|record| record.get_revision() <= before);
-            let snapshot = later.try_fold(base.clone(), |snapshot, record| {
-                Some(snapshot.apply_delta(&record.delta).ok()?.snapshot)
-            })?;
-            drop(later);
-            state.replicated.snapshot =
-                Some(snapshot).filter(|snapshot| snapshot.revision == before)?;
-            Some(query.plan_previewed_change(&caller, &roster, &base, &state).ok()?.1)
-        })
-    };
-    // Both commands only return the key's stored result, if they match it.
-    let fetch_earlier_result = async || match caller.submit_command(&key, template.clone()).await {
-        Ok(revision) => {
-            authorize_retry(&caller, &caller.get_state(), revision.version)?;
-            let before = Revision::new(revision.lineage.0, revision.version.0.saturating_sub(1));
-            Ok(Json(acknowledge(revision, derive_skipped_users(before))))
-        }
-        Err(error) => {
-            let Json(answer) = submit_empty_roster(None, BTreeMap::new()).await.or(Err(error))?;
-            let Acknowledgement { lineage, version, .. } = answer.acknowledgement;
-            let skipped_users = derive_skipped_users(Revision { lineage, version });
-            Ok(Json(RosterAcknowledgement { skipped_users, ..answer }))
-        }
-    };
-
-    let state = caller.read_state().await?;
-    if state.has_key(&caller.actor, &key) {
-        return fetch_earlier_result().await;
-    }
-    let revision = state.snapshot.revision;
-    let (plan, mut skipped_users) = block_in_place(|| match query.base_version.map(Version) {
-        Some(version) => {
-            let base = find_base_snapshot(&caller, &state, version)?;
-            query.plan_previewed_change(&caller, &roster, &base, &state)
-        }
-        None => Ok((query.plan_change(&caller, &roster, &state), BTreeSet::new())),
-    })?;
-    plan.preview.check_issues().map_err(HttpError::invalid)?;
-    let build_reports = |omitted_users: &BTreeSet<String>| {
-        block_in_place(|| {
-            query.build_superseded_reports(&caller, &roster, &state, &plan, omitted_users)
-        })
-    };
-    let superseded_reports = build_reports(&skipped_users);
-    let cancelled_moves = list_cancelled_moves(&superseded_reports);
-    // An edited export has many rows that their author did not look at.
-    let cancellation = (!cancelled_moves.is_empty()).then(|| {
-        let moved = plan.preview.changes.iter().filter(|UserChange { before, after, .. }| {
-            before.len() != after.len() || before.iter().any(|old| !after.contains(old))
-        });
-        let users = moved.map(|change| change.user.clone()).chain(skipped_users.clone());
-        let lines = join_first_items(list_cancelled_moves(&build_reports(&users.collect())).into_iter(), "; ");
-        (!lines.is_empty()).then(|| {
-            format!("rows that change no channel would cancel held-back moves ({lines}); to keep those, remove their rows")
-        })
-    });
-    query.require_matching_names(&plan.preview, cancellation.flatten(), || {
-        SafetyRisks::from_operations(&state, plan.get_operations()).describe_risks()
-    })?;
-    let kept_users = plan.preview.kept_users.clone();
-    let operations = plan.into_operations().map_err(HttpError::invalid)?;
-    let submission = async {
-        if operations.is_empty() {
-            check_expected_version(query.expected_version, revision.version)?;
-            return submit_empty_roster(Some(skipped_users), superseded_reports).await;
-        }
-        let request = ChangeRequest {
-            key: key.clone(),
-            operations,
-            badges: Vec::new(),
-            expected_version: query.expected_version.map(Version),
-            base_version: Some(revision.version),
-            confirmed: query.confirmed,
-        };
-        let conflict_rule = match query.base_version {
-            Some(_) if !query.skip_conflicts => ConflictRule::SameMembership,
-            _ => ConflictRule::SkipSuperseded,
-        };
-        let template = ChangeCommand { conflict_rule: conflict_rule.into(), ..template.clone() };
-        let command = build_change_command(&caller, request, template).await?;
-        let submitted = command.change.clone();
-        let request = Request { superseded_reports, ..Request::new(&key, command) };
-        let Revision { lineage, version } = caller.submit_request(request).await?;
-        skipped_users.extend(list_omitted_users(&caller.get_state(), version, &submitted));
-        Ok(Json(acknowledge(Revision { lineage, version }, Some(skipped_users))))
-    };
-    match submission.await {
-        // A concurrent attempt may have used the other command.
-        Err(_) if caller.get_state().has_key(&caller.actor, &key) => fetch_earlier_result().await,
-        result => result.map(|Json(answer)| {
-            Json(RosterAcknowledgement { cancelled_moves, kept_users, ..answer })
-        }),
-    }
-}
-
-/// Returns the newest version up to `revision` that edited a user of `roster`, and is not in effect.
-fn find_lagging_version(state: &NodeState, roster: &Roster, revision: Revision) -> Option<Version> {
-    let (snapshot, mut references) = (&state.snapshot, Reference::collect_from_roster(roster));
-    references.retain(|reference| reference.kind == quayvox_routing::EntityKind::User);
-    let ids = NameIds::new(snapshot, &references);
-    let users = references
-        .iter()
-        .filter_map(|reference| snapshot.users.get(&UserId(ids.get_id(*reference)?)));
-    let is_lagging =
-        |mut tracker: EffectTracker| !tracker.check_effect(&state.evidence, &snapshot.topology);
-    // A repeated mute waits for all earlier changes to its user, and needs no earlier snapshot.
-    let mutes = Change::from_iter(users.clone().map(|user| Operation::mute_user(&user.name)));
-    if revision.lineage != snapshot.revision.lineage
-        || !is_lagging(EffectTracker::new(snapshot, snapshot, &mutes, &state.evidence))
-    {
-        return None;
-    }
-    let versions = BTreeSet::from_iter(users.map(|user| user.get_edit_version()));
-    let mut newest = versions.range(..=revision.version).rev().take(MAX_CHECKED_VERSION_COUNT);
-    newest.find(|version| create_tracker(state, **version).is_some_and(is_lagging)).copied()
-}
-
-/// Returns the users of the operations in the encoded change `submitted` that the change `version` does not include.
-fn list_omitted_users(state: &NodeState, version: Version, submitted: &[u8]) -> Vec<String> {
-    let record = state.find_audit_record(version);
-    let committed = record.as_ref().map_or(&[][..], |record| record.delta.get_encoded_change());
-    if committed == submitted {
-        return Vec::new();
-    }
-    let decode_change = |encoded| Change::decode(encoded).unwrap_or_default();
-    let [change, submitted] = block_in_place(|| [committed, submitted].map(decode_change));
-    let mut applied = change.operations.iter().peekable();
-    let omitted =
-        submitted.operations.iter().filter(|operation| applied.next_if_eq(operation).is_none());
-    omitted.filter_map(Operation::get_user_name).map(String::from).collect()
 }
 
 /// Fails unless each name in `roster` denotes what it did in `base`, or was unknown there and denotes

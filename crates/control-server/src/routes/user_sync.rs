@@ -1,22 +1,20 @@
 //! Makes the people agree with an HR export. A request's body is the CSV or XLSX file itself.
 
-use quayvox_api::generate_key;
-use quayvox_api::types::{Acknowledgement, ErrorCode, SyncAcknowledgement};
-use quayvox_control::{ChangeCommand, Command, Request};
+use quayvox_api::types::{ErrorCode, SyncAcknowledgement};
+use quayvox_control::ChangeCommand;
 use quayvox_roster::{
     PersonChange, PersonUpdate, StaffList, StatusValues, SyncPlan, SyncPlanner, SyncPreview,
 };
-use quayvox_routing::{Revision, Snapshot, User, UserId, Version};
+use quayvox_routing::{Snapshot, User, UserId, Version};
 use serde::Deserialize;
 use tokio::sync::SemaphorePermit;
 use tokio::task::block_in_place;
 use utoipa::IntoParams;
 
-use super::changes::{authorize_retry, reject_as_conflict};
+use super::changes::reject_as_conflict;
+use super::file_request::{FileRequest, check_expected_version};
 use super::prelude::*;
-use super::uploads::{
-    build_file_id, check_expected_version, find_base_snapshot, join_first_items, parse_upload,
-};
+use super::uploads::{find_base_snapshot, join_first_items, parse_upload};
 use crate::http::Body;
 use crate::people::{ClusterContext, hold_back_leavers};
 
@@ -70,6 +68,24 @@ impl SyncQuery {
         let planner = SyncPlanner::new(&state.snapshot, &context);
         list.plan_sync(planner, &StatusValues { active, leaver }, is_covered)
     }
+
+    fn check_plan(
+        &self,
+        preview: &SyncPreview,
+        caller: &Caller,
+        state: &NodeState,
+    ) -> HttpResult<()> {
+        preview.check_issues().map_err(HttpError::invalid)?;
+        if let Some(version) = self.base_version.map(Version) {
+            let base = find_base_snapshot(caller, state, version)?;
+            require_previewed_people(preview, &base, &state.snapshot)?;
+        }
+        let reasons = &preview.confirmation_reasons;
+        if !self.confirmed && !reasons.is_empty() {
+            return Err(HttpError::new(ErrorCode::ConfirmationRequired, reasons.join("; ")));
+        }
+        check_expected_version(self.expected_version, state.snapshot.revision.version)
+    }
 }
 
 /// Compare an HR export with the current people
@@ -101,34 +117,33 @@ async fn sync_users(
     Body(file): Body,
 ) -> JsonResult<SyncAcknowledgement> {
     let (permit, list) = query.parse_list(&file).await?;
-    let key = query.key.clone().unwrap_or_else(generate_key);
-    let scope = if query.partial { "some users" } else { "users" };
-    let intent = format!("sync {scope} with {}", build_file_id(&file, query.sheet.as_deref()));
-    let sync = Sync { caller: &caller, key, intent };
-
+    let action = if query.partial { "sync some users with" } else { "sync users with" };
+    let request =
+        FileRequest::new(&caller, query.key.clone(), action, (&file, query.sheet.as_deref()));
     let state = caller.read_state().await?;
     let plan = block_in_place(|| query.plan_sync(&list, &caller, &state));
-    let mut leavers = plan.held_back_users.clone();
-    let first_attempt = match state.has_key(&caller.actor, &sync.key) {
-        true => None,
-        false => match sync.submit_plan(&query, &plan, &state).await {
-            // A concurrent attempt may have used the other command.
-            Err(_) if caller.get_state().has_key(&caller.actor, &sync.key) => None,
-            result => Some((result?, plan.applied.is_none())),
-        },
+    let attempt = async {
+        let context = ClusterContext::new(&caller, &state);
+        let (command, reports) = block_in_place(|| {
+            query.check_plan(&plan.preview, &caller, &state)?;
+            HttpResult::Ok((
+                context.build_change_command(&plan)?,
+                context.build_superseded_reports(&plan),
+            ))
+        })?;
+        let (intent, expected_version) = (request.template.intent.clone(), query.expected_version);
+        let command = command.map(|command| ChangeCommand { intent, expected_version, ..command });
+        Ok((request.submit_command(command, reports).await?, plan.preview.summarize_changes()))
     };
-    let summary = first_attempt.map(|_| plan.preview.summarize_changes());
-    let (Revision { lineage, version }, is_empty) = match first_attempt {
-        Some(result) => result,
-        None => sync.fetch_earlier_result().await?,
-    };
+    let (outcome, summary) = request.run_once(&state, attempt).await?;
+    let (mut leavers, version) = (plan.held_back_users.clone(), outcome.revision.version);
     // The first attempt did not see a person whom a later change added.
     let get_user = |id: &UserId| &state.snapshot.users[id];
-    leavers.retain(|id| first_attempt.is_some() || get_user(id).unmuted_since <= version);
-    hold_back_leavers(&caller, &sync.key, &leavers).await?;
+    leavers.retain(|id| summary.is_some() || get_user(id).unmuted_since <= version);
+    hold_back_leavers(&caller, &request.key, &leavers).await?;
     let answer = SyncAcknowledgement {
-        acknowledgement: Acknowledgement { version, lineage, key: sync.key },
-        is_empty,
+        acknowledgement: request.build_acknowledgement(outcome),
+        is_empty: outcome.is_empty,
         summary,
         held_back_users: leavers.iter().map(|id| get_user(id).name.to_string()).collect(),
         warnings: plan.preview.warnings.clone(),
@@ -139,69 +154,6 @@ async fn sync_users(
     // A large plan holds a whole snapshot, which takes 0.1 s to free.
     tokio::task::spawn_blocking(|| drop((plan, list, permit)));
     Ok(Json(answer))
-}
-
-/// One request, which its key and its intent identify.
-struct Sync<'a> {
-    caller: &'a Caller,
-    key: String,
-    intent: String,
-}
-
-impl Sync<'_> {
-    /// A sync that changes nothing takes no version, but its key needs a result too.
-    fn build_empty_command(&self) -> Command {
-        Command::LogAdministration(format!("{}, which changes nothing", self.intent))
-    }
-
-    async fn submit_plan(
-        &self,
-        query: &SyncQuery,
-        plan: &SyncPlan,
-        state: &NodeState,
-    ) -> HttpResult<Revision> {
-        let request = block_in_place(|| {
-            plan.preview.check_issues().map_err(HttpError::invalid)?;
-            if let Some(version) = query.base_version.map(Version) {
-                let base = find_base_snapshot(self.caller, state, version)?;
-                require_previewed_people(&plan.preview, &base, &state.snapshot)?;
-            }
-            let reasons = &plan.preview.confirmation_reasons;
-            if !query.confirmed && !reasons.is_empty() {
-                return Err(HttpError::new(ErrorCode::ConfirmationRequired, reasons.join("; ")));
-            }
-            check_expected_version(query.expected_version, state.snapshot.revision.version)?;
-            let context = ClusterContext::new(self.caller, state);
-            let command = match context.build_change_command(plan)? {
-                Some(command) => Command::Change(ChangeCommand {
-                    intent: Some(self.intent.clone()),
-                    expected_version: query.expected_version,
-                    ..command
-                }),
-                None => self.build_empty_command(),
-            };
-            let superseded_reports = context.build_superseded_reports(plan);
-            Ok(Request { superseded_reports, ..Request::new(&self.key, command) })
-        })?;
-        self.caller.submit_request(request).await
-    }
-
-    /// Also returns whether the first attempt changed nothing. Both commands only return the key's
-    /// stored result, if they match it.
-    async fn fetch_earlier_result(&self) -> HttpResult<(Revision, bool)> {
-        let Self { caller, key, intent } = self;
-        let command = ChangeCommand { intent: Some(intent.clone()), ..ChangeCommand::default() };
-        match caller.submit_command(key, command).await {
-            Ok(revision) => {
-                authorize_retry(caller, &caller.get_state(), revision.version)?;
-                Ok((revision, false))
-            }
-            Err(error) => {
-                let result = caller.submit_command(key, self.build_empty_command()).await;
-                Ok((result.or(Err(error))?, true))
-            }
-        }
-    }
 }
 
 /// Fails if `preview`, which is of `current`, has a change that the preview of `base` did not show.

@@ -51,7 +51,8 @@ pub enum ChangeCommand {
     },
     /// Apply a JSON batch of operations atomically
     #[command(after_help = "Example:\n  \
-        echo '{\"operations\": [{\"op\": \"mute\", \"user\": \"Anna\"}]}' | quayvox ctl apply -")]
+        echo '{\"operations\": [{\"op\": \"mute\", \"user\": \"Anna\"}]}' | quayvox ctl apply -\n\n\
+        To load people and their badges from a spreadsheet, use `ctl user sync`.")]
     Apply {
         /// The batch; - is standard input
         file: PathBuf,

@@ -85,7 +85,7 @@ real-time-tests: test-build nextest
 browser-tests: test-build python-tools console-tools
 	$(PYTHON) -m pytest --quiet --numprocesses $(BROWSER_JOBS) crates/console/tests
 
-process-cases: test-build python-tools
+process-cases: test-build python-tools console-tools
 	$(PYTHON) -m pytest --quiet --jobs $(CASE_JOBS) testing/processes
 
 echo-test: lint $(TEST_STAGES)

@@ -21,7 +21,7 @@ ca_certificate = "{directory}/provider.crt"
 check_interval_s = 1
 groups = [
   {{ name = "staff", role = "viewer" }},
-  {{ name = "north", role = "dispatcher", sites = ["site-0"] }},
+  {{ name = "north", role = "dispatcher", sites = ["{site}"] }},
   {{ name = "it", role = "admin" }},
 ]
 """
@@ -65,14 +65,19 @@ def run_provider(directory):
         yield Provider(process, certificate_path)
 
 
+def configure_node(path, provider, directory, site="site-0"):
+    """Adds `provider`, which runs in `directory`, to a control node's node.toml at `path`."""
+    (directory / "client-secret").write_text(CLIENT_SECRET + "\n")
+    with path.open("a") as file:
+        file.write(CONFIGURATION.format(issuer=provider.issuer, directory=directory, site=site))
+
+
 @contextmanager
 def run_openid_cluster(directory, provider):
     with run_cluster(directory / "cluster") as cluster:
         names = [node["name"] for node in cluster.control_nodes]
-    (directory / "client-secret").write_text(CLIENT_SECRET + "\n")
     for name in names:
-        with (cluster.directory / "nodes" / name / "node.toml").open("a") as file:
-            file.write(CONFIGURATION.format(issuer=provider.issuer, directory=directory))
+        configure_node(cluster.directory / "nodes" / name / "node.toml", provider, directory)
     with run_cluster(directory / "cluster") as cluster:
         redirect_uris = [f"https://{node['api_address']}/" for node in cluster.control_nodes]
         provider.change_settings(redirect_uris=redirect_uris)

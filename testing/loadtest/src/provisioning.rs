@@ -72,6 +72,7 @@ pub async fn enrol_headsets(
     let specs = agents.into_iter().zip(issued.headsets).map(|(agent, headset)| HeadsetSpec {
         agent,
         pairs_per_s: pair_rates[agent.user_index],
+        changes_per_s: population.max_changes_per_s,
         id: headset.headset,
         site: headset.site.unwrap_or_default(),
         renews_credentials: false,

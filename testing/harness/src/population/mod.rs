@@ -37,6 +37,9 @@ pub struct Population {
     /// An upper bound of the share of online users whose emergency microphones are open together.
     #[serde(default)]
     pub emergency_talker_share: f64,
+    /// The highest rate of changes that one event sustains.
+    #[serde(default)]
+    pub max_changes_per_s: f64,
     /// The user index of each headset from index `online_count` on. Earlier headsets have their user's index.
     #[serde(default)]
     pub second_headset_users: Vec<usize>,
@@ -120,6 +123,14 @@ impl Population {
                 .collect(),
             online_count: config.online_users,
             emergency_talker_share: 0.0,
+            max_changes_per_s: (scenario.events.iter())
+                .map(|event| match event.action {
+                    EventAction::MoveUsers { count, over_s, batch_size, .. } => {
+                        count.div_ceil(batch_size.max(1)) as f64 / over_s.max(1.0)
+                    }
+                    _ => 0.0,
+                })
+                .fold(0.0, f64::max),
             second_headset_users: (0..config.online_users)
                 .filter(|&index| {
                     is_in_share(

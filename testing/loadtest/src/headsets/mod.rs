@@ -48,6 +48,8 @@ pub struct HeadsetSpec {
     pub site: SiteId,
     pub tls: TlsCredentials,
     pub renews_credentials: bool,
+    /// `Population::max_changes_per_s`.
+    pub changes_per_s: f64,
     /// The frames that the headset is expected to play.
     pub pairs_per_s: f64,
 }

@@ -10,6 +10,8 @@ use crate::headsets::HeadsetSpec;
 // Each weight is the number of pairs per second that cost a headset thread as much CPU time.
 const RELAYED_PAIR_WEIGHT: f64 = 0.8;
 const SERVER_WEIGHT: f64 = 1400.0;
+/// Of one change a second, on one server.
+const CHANGE_WEIGHT: f64 = 10.0;
 const PROXY_WEIGHT_PER_SERVER: f64 = 600.0;
 const WEIGHT_PER_CORE: f64 = 60_000.0;
 /// A busier thread runs its timers late. More threads would spend their time on polling.
@@ -38,6 +40,8 @@ pub struct MachineLoad {
     headset_weight: f64,
     proxy_weight: f64,
     server_weight: f64,
+    /// The servers' further load while routes change, which the warm-up does not show.
+    change_weight: f64,
     /// Follows the expected load only, so that a busy host never confines a light run to some cores.
     is_heavy: bool,
     /// The warm-up does not show the load of emergency voice, so the expected load stays.
@@ -51,6 +55,7 @@ impl MachineLoad {
     pub fn new(headsets: &[HeadsetSpec], server_count: usize) -> Self {
         let pairs_per_s: f64 = headsets.iter().map(|headset| headset.pairs_per_s).sum();
         let headset_weight = headsets.iter().map(HeadsetSpec::compute_weight).sum();
+        let changes_per_s = headsets.first().map_or(0.0, |headset| headset.changes_per_s);
         let proxy_weight = PROXY_WEIGHT_PER_SERVER * server_count as f64;
         let server_weight = RELAYED_PAIR_WEIGHT * pairs_per_s + SERVER_WEIGHT * server_count as f64;
         Self {
@@ -59,6 +64,7 @@ impl MachineLoad {
             headset_weight,
             proxy_weight,
             server_weight,
+            change_weight: CHANGE_WEIGHT * changes_per_s * server_count as f64,
             is_heavy: headset_weight + proxy_weight + server_weight >= MIN_DIVIDED_WEIGHT,
             has_emergency_voice: headsets.iter().any(|spec| spec.agent.population.emergency_voice),
             shared_relay_thread_count: 0,
@@ -96,6 +102,11 @@ impl MachineLoad {
         let own_core_count = (count_cores(own_weight).round() as usize)
             .min(core_count - min_server_core_count)
             .max(1);
+        // A stream of changes also takes the cores beyond one for each headset thread and the proxy.
+        let spare_count = own_core_count
+            .saturating_sub(thread_count.unwrap_or(self.count_required_threads()) + 1);
+        let own_core_count =
+            own_core_count - spare_count.min((self.change_weight / WEIGHT_PER_CORE) as usize);
         let is_divided = self.server_count > 0
             && self.is_heavy
             && core_count >= cpus.len().max(MIN_DIVIDED_CORE_COUNT);
@@ -149,6 +160,7 @@ mod tests {
         headset_weight: 214_000.0,
         proxy_weight: 7800.0,
         server_weight: 142_200.0,
+        change_weight: 0.0,
         is_heavy: true,
         has_emergency_voice: false,
         server_count: 13,
@@ -191,6 +203,17 @@ mod tests {
         load.apply_measurement([9, 1, 6].map(Duration::from_secs), Duration::from_secs(1));
         let plan = load.divide_cores(&cpus, 32, None);
         assert_eq!((plan.headset_cpus.len(), plan.server_cpus.len()), (20, 12));
+    }
+
+    #[test]
+    fn a_stream_of_changes_takes_only_the_cores_that_no_headset_thread_needs() {
+        let cpus = Vec::from_iter(0..32);
+        let counts = [0.0, 2.0, 20.0].map(|core_count| {
+            let load = MachineLoad { change_weight: core_count * WEIGHT_PER_CORE, ..PEAK };
+            let plan = load.divide_cores(&cpus, 32, None);
+            (plan.headset_cpus.len(), plan.server_cpus.len())
+        });
+        assert_eq!(counts, [(13, 12), (13, 14), (13, 18)]);
     }
 
     #[test]

@@ -163,9 +163,10 @@ impl Driver {
         self.state.known_evacuations = self.evacuations.get_known().clone();
         self.state.status = self.control.get_status();
         self.state.replicated = self.control.get_state().clone();
-        let evicted =
-            self.state.snapshot_cache.record_large_change(Instant::now(), &self.state.replicated);
-        self.evicted_snapshots.extend(evicted);
+        let cache = &mut self.state.snapshot_cache;
+        self.evicted_snapshots
+            .extend(cache.record_large_change(Instant::now(), &self.state.replicated));
+        self.evicted_snapshots.extend(cache.anticipate_change(self.control.get_preparing_size()));
         self.state.revocation_preview = self.control.get_revocation_preview().cloned();
         self.state.soft.routes = self.state.replicated.snapshot.clone();
         self.update_clock();

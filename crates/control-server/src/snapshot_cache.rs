@@ -48,6 +48,15 @@ impl SnapshotCache {
         self.remove_oldest(|_, revision, _| revision < previous)
     }
 
+    /// Drops the routes that the commit of a change of `size` bytes will drop, so that its
+    /// preparation reuses their memory.
+    pub fn anticipate_change(&mut self, size: usize) -> Vec<Snapshot> {
+        let large_revision = self.large_revision;
+        self.remove_oldest(|_, revision, _| {
+            size >= MIN_LARGE_DELTA_SIZE && revision < large_revision
+        })
+    }
+
     fn remove_oldest(
         &mut self,
         is_removed: impl Fn(usize, Revision, Instant) -> bool,

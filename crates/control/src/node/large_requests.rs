@@ -38,6 +38,8 @@ pub(super) struct Recipients {
 struct StagedRequest {
     job_count: usize,
     change: Option<PayloadId>,
+    /// In bytes.
+    change_size: usize,
     has_offered_remotely: bool,
     is_finished: bool,
     prepared: Option<Box<PreparedRequest>>,
@@ -154,6 +156,7 @@ impl LargeRequests {
         let mut staged = StagedRequest::default();
         let change = request.get_change_command().map(|command| command.change.clone());
         if let Some(change) = change.filter(|_| !state.has_key(&request.actor, &request.key)) {
+            staged.change_size = change.len();
             let state = state.clone();
             start_job(jobs, move || StagingOutput::PackedChange(id, Payload::new(change)));
             start_job(jobs, move || {
@@ -162,6 +165,12 @@ impl LargeRequests {
             staged.job_count = 2;
         }
         self.staged.insert(id, staged);
+    }
+
+    /// Returns the size of the largest change that a job still packs or prepares, or 0.
+    pub fn get_preparing_size(&self) -> usize {
+        let preparing = self.staged.values().filter(|staged| staged.job_count > 0);
+        preparing.map(|staged| staged.change_size).max().unwrap_or(0)
     }
 
     /// Returns true if no payload is staged or awaited.

@@ -201,6 +201,11 @@ impl Control {
         Some(self.large_requests.translate_response(self.now, response))
     }
 
+    /// Returns the size in bytes of the largest change that is being prepared, or 0.
+    pub fn get_preparing_size(&self) -> usize {
+        self.large_requests.get_preparing_size()
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.announcer.events.pop_front()
     }

@@ -49,6 +49,30 @@ all its checks. A prepared change is only a cache: two property tests compare it
 | Credentials are issued on several threads, and their record is staged | No gain shown: `ten-times` takes 24 s to add its users, and was not timed to the end before |
 | Also `M_ARENA_MAX=2` | 349 MB, but 3,300 instead of 5,100 changes a second. Not kept |
 
+## Renames, removals, badges and enrolments
+
+At first these applied unprepared, and a first sync held a mute for 1.3 s. They break the premise of one user for each operation: a rename
+renames a namesake, an addition's id depends on the earlier ones, and a badge has one owner.
+
+| Option | Verdict |
+| --- | --- |
+| Group the operations that share a name or number, and repeat a whole group at the commit | Not built: renames among common names chain into one large group, and an addition cannot be repeated without the earlier ones |
+| Replay the concurrent changes on the prepared result | Not built: it needs a proof that each pair of operations commutes |
+| **Settle all identities in the preparation.** The commit repeats a changed user's operations by id, without names, and then copies the prepared name | Adopted. A concurrent edit of an identity voids the preparation |
+
+The control node prepares the badges too. It leaves two things to the commit: headsets' records, which have its time, and the inverse of a rename, whose temporary names derive from its hash.
+
+The property tests ran 30,000 and 20,000 cases once. Seed 4537 found a fault that rosters had too: if the remainder returned a channel to its state in the base, as by ending
+a call that began after the preparation, that channel was missing from the affected ones. A relay then computed another hash, and fetched a whole snapshot.
+
+## Hundreds of speakers in a lift
+
+`limits/large-batch` puts 800 offline speakers into each of 187 safety-critical channels. The slowest mute took 640 to 915 ms, for two reasons that each grew with offline members:
+
+- Such a channel was never summarized, "because supervision names its speakers", so each headset got 25 kB ahead of the mute. But supervision takes names from the member list, and needs only
+  rights from the view. All channels now follow one rule. The one difference is that a summary omits a muted speaker, whom supervision then treats as any listener.
+- The coordinator refreshed all 150,000 members in one input. It now yields after 2,000, and a member with no headset has no entry in the member log.
+
 ## 20,000 moves in 10 s
 
 They reached 750 a second on real processes, and only with WAN jitter. **Wrong guess:** QUIC takes reordering for loss. The limit was in the

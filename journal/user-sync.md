@@ -96,4 +96,4 @@ only to find clashing rows before the commit, and 11% was storing the badges. Pa
 Before that pair of changes, one run of the whole benchmark on a quiet machine took 3.08 s for all new, which misses the target, 2.98 s for 25%, and 0.91 s for 0.5%. It was not repeated.
 
 What stands in the way: the planner applies the change once to name the rows that clash. Doing that only after a rejection would save about 0.6 s, but each node would
-first try the invalid change. A change with badges, renames or removals is not [prepared ahead](large-changes.md), so mutes wait for it.
+first try the invalid change. A sync is now [prepared ahead](large-changes.md#renames-removals-badges-and-enrolments); the mutes above predate that.

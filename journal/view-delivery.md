@@ -52,7 +52,7 @@ would have played no one on a large channel after any change to it, with no warn
 when no node with its version is in reach. A Bloom filter's false positive would play a muted talker, and a history of losses only moves the limit.
 
 Runs also need no second rule in the gate, and work with a relay of 0.2.1 as the other relay. So a change's cost is constant, but a whole view still grows with the speakers who joined or were
-unmuted one by one: by calculation 20 to 40 kB if all 9,000 did, at each start of a headset. A safety-critical channel keeps its list, because supervision names its speakers.
+unmuted one by one: by calculation 20 to 40 kB if all 9,000 did, at each start of a headset. A safety-critical channel kept its list at first; see [large-changes.md](large-changes.md#hundreds-of-speakers-in-a-lift).
 
 ## Wrong guesses
 

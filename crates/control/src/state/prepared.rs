@@ -79,6 +79,8 @@ impl State {
         let preview = change.build_preview();
         let check_change = || {
             if !request.sites.is_empty() {
+                // The check resolves the names of channels in `before`.
+                (!change.edits_existing_channels()).then_some(())?;
                 check_sites(&request, &change.decode_prepared_operations(), before, &preview)
                     .ok()?;
             }
@@ -102,7 +104,7 @@ impl State {
                 Some(hashes) => Some(self.prepare_badges(&preview, hashes)?),
                 None => None,
             };
-            let inverse = (!has_rename(before, &preview))
+            let inverse = (!change.edits_existing_channels() && !has_rename(before, &preview))
                 .then(|| InverseParts::new(&request, before, &preview));
             Some((inverse.flatten(), badges, checks.join().ok()??))
         })?;
@@ -172,9 +174,10 @@ impl State {
             snapshot: applied.snapshot.clone(),
             delta: applied.delta.clone(),
         };
+        let revocation_count = state.enrolments.revocation_count;
         // Either would add operations or a credential list to the change.
         if !state.enrolments.replace_units(before, &enrolling).is_empty()
-            || state.enrolments.revocation_count != self.enrolments.revocation_count
+            || state.enrolments.revocation_count != revocation_count
         {
             return None;
         }

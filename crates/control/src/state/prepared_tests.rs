@@ -130,7 +130,13 @@ fn a_prepared_sync_has_the_result_of_an_unprepared_one() {
     for seed in 0..SEED_COUNT {
         let (mut rng, mut state) = (SmallRng::seed_from_u64(seed), initial.clone());
         apply_identity_changes(&mut state, &mut rng, (60, 21), |_| true);
-        let change = apply_identity_changes(&mut state.clone(), &mut rng, (20, 14), |_| true);
+        let mut planned = state.clone();
+        let mut change = apply_identity_changes(&mut planned, &mut rng, (20, 14), |_| true);
+        if rng.random_bool(0.3) {
+            change
+                .operations
+                .extend(apply_random_changes(&mut planned, &mut rng, 12, 45).operations);
+        }
         let command = ChangeCommand {
             base_version: rng.random_bool(0.2).then_some(state.snapshot.revision.version.0),
             conflict_rule: ConflictRule::SkipSuperseded.into(),

@@ -24,7 +24,7 @@ use crate::operation::{AddDevice, AddUser};
 use crate::records::{decode_operation, split_operations};
 use crate::snapshot::collect_changed_keys;
 pub use remainder::Remainder;
-use resolution::{Resolution, edits_identity, is_deferred, resolve_records};
+use resolution::{Resolution, edits_channel, edits_identity, is_deferred, resolve_records};
 
 /// Stands for the change's version until its commit.
 const PENDING_VERSION: Version = Version(u64::MAX);
@@ -34,7 +34,7 @@ const MIN_PARALLEL_USER_COUNT: usize = 2000;
 #[derive(Clone, Copy, PartialEq)]
 enum Owner {
     User(UserId),
-    /// It creates a channel, and applies both in the preparation and in the remainder.
+    /// It adds, edits or removes a channel, and applies both in the preparation and in the remainder.
     Everyone,
     /// It applies only in the remainder.
     Unknown,
@@ -55,6 +55,8 @@ pub struct PreparedChange {
     /// The owners of the prepared operations that set a site.
     relocated_users: Vec<UserId>,
     edits_identities: bool,
+    /// An operation updates or removes a channel.
+    edits_existing_channels: bool,
     /// An operation may have edited another user, or a speaker without its right.
     has_side_effects: bool,
     /// For each operation whose name denotes another user in `base`: that user, and the owner.
@@ -84,6 +86,7 @@ impl PreparedChange {
                 edited_rights: Vec::new(),
                 relocated_users: Vec::new(),
                 edits_identities: false,
+                edits_existing_channels: false,
                 has_side_effects: false,
                 aliased_users: Vec::new(),
             };
@@ -106,7 +109,7 @@ impl PreparedChange {
     ) -> Option<bool> {
         self.result.revision.version = PENDING_VERSION;
         let (mut edits, mut has_failed) = (RightEdits::default(), false);
-        // A rename or a removal may give a name of the base to another user.
+        // A rename or a removal may give a name of the base to another user or channel.
         let mut are_resolutions_valid = true;
         for (record, resolution) in records.iter().zip(resolutions) {
             let user = resolution.user.map(|(id, _)| id);
@@ -150,6 +153,7 @@ impl PreparedChange {
         match (operation, owner) {
             (Operation::AddUser(_), Owner::User(id)) => self.result.users[&id].shares_name,
             (Operation::AddDevice(_) | Operation::ChangeBadge(_), _) => false,
+            (Operation::UpdateChannel(_) | Operation::RemoveChannel(_), _) => true,
             _ => edits_identity(operation),
         }
     }
@@ -166,6 +170,20 @@ impl PreparedChange {
         let is_identity_edit = edits_identity(operation);
         let id = match operation {
             Operation::AddChannel(_) => None,
+            Operation::UpdateChannel(_) => {
+                self.edits_existing_channels = true;
+                None
+            }
+            Operation::RemoveChannel(removal) => {
+                // Its patch would end, which edits the members of other channels.
+                let channel = result.find_channel(&removal.channel);
+                let id = channel.filter(|channel| channel.patches.is_empty())?.id;
+                // The remainder removes the channel too, and with it these members.
+                let members = base.channels.get(&id).into_iter().flat_map(|old| &old.listeners);
+                self.deferred_users.extend(members);
+                self.edits_existing_channels = true;
+                None
+            }
             Operation::AddUser(AddUser { id, .. }) | Operation::AddDevice(AddDevice { id, .. }) => {
                 Some(UserId(id.unwrap_or(result.created.user_count + 1)))
             }
@@ -185,6 +203,7 @@ impl PreparedChange {
         }
         self.edits_identities |= is_identity_edit;
         self.has_side_effects |= is_identity_edit
+            || self.edits_existing_channels
             || matches!(
                 operation,
                 Operation::Mute(_) | Operation::Unmute(_) | Operation::RevokeHeadset(_)
@@ -239,6 +258,10 @@ impl PreparedChange {
         self.aliased_users.iter().any(|id| remainder.has_user(*id))
     }
 
+    pub fn edits_existing_channels(&self) -> bool {
+        self.edits_existing_channels
+    }
+
     pub fn get_encoded_change(&self) -> &Bytes {
         &self.encoded
     }
@@ -287,7 +310,7 @@ impl PreparedChange {
         current: &Snapshot,
         mut users: BTreeSet<UserId>,
     ) -> Option<Remainder> {
-        let Self { base, result, .. } = self;
+        let base = &self.base;
         let has_same_users = current.created.user_count == base.created.user_count
             && current.user_ids.is_shared_with(&base.user_ids)
             && current.number_ids.is_shared_with(&base.number_ids);
@@ -299,7 +322,7 @@ impl PreparedChange {
             || current.revision < base.revision
             || !has_same_sites
             || (!has_same_users && self.edits_identities)
-            || (!has_same_channels && result.created.channel_count != base.created.channel_count)
+            || (!has_same_channels && self.owners.contains(&Owner::Everyone))
         {
             return None;
         }
@@ -318,7 +341,10 @@ impl PreparedChange {
                     (&channel.name, channel.site, channel.priority, channel.safety_critical)
                 })
             });
-            if self.named_channels.contains(id) && old_settings != new_settings {
+            let [old_patches, new_patches] = [old, new].map(|side| side.map(|side| &side.patches));
+            let has_conflict = old_settings != new_settings
+                || (self.edits_existing_channels && old_patches != new_patches);
+            if has_conflict && self.named_channels.contains(id) {
                 return None;
             }
             if let Some((old, new)) = old.zip(new) {
@@ -504,7 +530,8 @@ fn assign_version(snapshot: &mut Snapshot, ids: &[UserId], rights: &[(ChannelId,
         let thread =
             builder.and_then(|builder| builder.spawn_scoped(scope, &mut assign_to_users).ok());
         for rights in rights.chunk_by(|left, right| left.0 == right.0) {
-            let slice = Arc::make_mut(&mut Arc::make_mut(&mut channels[&rights[0].0]).slice);
+            let Some(channel) = channels.get_mut(&rights[0].0) else { continue };
+            let slice = Arc::make_mut(&mut Arc::make_mut(channel).slice);
             slice.changed_at = *version;
             for (_, user) in rights {
                 if slice.speakers.contains_key(user) {

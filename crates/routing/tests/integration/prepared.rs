@@ -146,6 +146,28 @@ fn a_prepared_change_of_identities_equals_an_unprepared_one() {
 }
 
 #[test]
+fn a_prepared_change_of_channels_equals_an_unprepared_one() {
+    let channel_operations = (0..8, 0..6u32, 0..6u32).prop_map(|(kind, first, second)| {
+        let (channel, name) = (first.to_string(), second.to_string());
+        match kind {
+            0 => RemoveChannel { channel }.into(),
+            1 => Operation::add_channel(&name),
+            2 => AddChannel { name, id: Some(first), ..Default::default() }.into(),
+            3..6 => UpdateChannel { channel, name: Some(name), ..Default::default() }.into(),
+            _ => UpdateChannel { channel, priority: Some(kind == 6), ..Default::default() }.into(),
+        }
+    });
+    let user_operations = prop_oneof![generate_roster_operation(), generate_identity_operation()];
+    let strategy = (
+        vec(generate_operation(), 0..10),
+        vec(prop_oneof![channel_operations, user_operations], 1..30),
+        vec(prop_oneof![10 => generate_status_operation(), 1 => generate_operation()], 0..8),
+    );
+    let completed_count = compare_with_unprepared(strategy, true);
+    assert!(completed_count > CASE_COUNT / 2, "{completed_count}");
+}
+
+#[test]
 fn a_channel_that_the_remainder_returns_to_its_base_is_affected() {
     let base = create_snapshot();
     let call = StartCall { caller: "1".into(), callee: "2".into() }.into();

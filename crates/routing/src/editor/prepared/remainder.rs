@@ -41,7 +41,9 @@ impl PreparedChange {
         let (current, mut edits) = (partial.clone(), RightEdits::default());
         for (index, operation, is_retained) in remainder.match_retained(retained) {
             match (is_retained, self.owners[index]) {
-                (false, _) => (!edits_identity(operation)).then_some(())?,
+                (false, _) => {
+                    (!edits_identity(operation) && !edits_channel(operation)).then_some(())?
+                }
                 (true, Owner::User(id)) if self.edits_identities => {
                     partial.apply_without_names(id, operation, &mut edits)?
                 }

@@ -23,11 +23,16 @@ pub(super) struct Resolution {
 fn is_preparable(operation: &Operation) -> bool {
     use Operation::*;
     match operation {
-        AddChannel(add) => add.id.is_none(),
         Join(_) | Leave(_) | Move(_) | UpdateUser(_) | Mute(_) | Unmute(_) => true,
         AddHeadset(_) | RevokeHeadset(_) => true,
-        _ => edits_identity(operation),
+        _ => edits_identity(operation) || edits_channel(operation),
     }
+}
+
+/// Returns whether `operation` adds, removes or edits a channel itself.
+pub(super) fn edits_channel(operation: &Operation) -> bool {
+    use Operation::*;
+    matches!(operation, AddChannel(_) | UpdateChannel(_) | RemoveChannel(_))
 }
 
 /// Returns whether `operation` edits which users exist, or their names, numbers or badges.

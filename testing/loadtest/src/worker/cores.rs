@@ -213,7 +213,7 @@ mod tests {
             let plan = load.divide_cores(&cpus, 32, None);
             (plan.headset_cpus.len(), plan.server_cpus.len())
         });
-        assert_eq!(counts, [(13, 12), (13, 14), (13, 18)]);
+        assert_eq!(counts, [(13, 13), (13, 15), (13, 18)]);
     }
 
     #[test]

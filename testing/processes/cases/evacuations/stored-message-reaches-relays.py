@@ -1,6 +1,6 @@
 """An uploaded message reaches each relay of its site, also one with a new disk, and a headset plays
 it. A bad file gets an error, and changes nothing.
-A control group that has lost the message says so."""
+A control group that is rebuilt from an older backup recovers the message."""
 
 import time
 import wave
@@ -47,10 +47,9 @@ def run_test(cluster, _):
         node.run_program("--restore-disk", "before.backup")
     for node in cluster.controls:
         node.start_process()
-    if not wait_until(
-        lambda: "has lost" in cluster.try_ctl("evacuation", "message", "north").stdout
-    ):
-        return "the rebuilt control group does not report the relays' message"
+    cluster.wait_for_changes("Probe")
+    if not wait_until(is_distributed, interval_s=0.3):
+        return "the rebuilt control group has not recovered the message from the relays"
 
 
 run_scenario(run_test)

@@ -96,8 +96,10 @@ impl HeadsetRequests {
         let Some(attempt) = self.attempts.remove(&response.id) else { return false };
         let mut outcome = response.outcome.clone();
         let is_preparation = attempt.phase == RequestPhase::Prepare;
+        let mut unseen_sign_out = None;
         if is_preparation && matches!(outcome, Outcome::Acknowledged(_)) {
             let state = control.get_state();
+            unseen_sign_out = attempt.request.find_unseen_sign_out(state);
             outcome = match state.build_headset_request(&attempt.request) {
                 Ok(_) => Outcome::Acknowledged(state.snapshot.revision),
                 Err(rejection) => Outcome::Rejected(rejection),
@@ -113,8 +115,12 @@ impl HeadsetRequests {
         }
         let HeadsetRequest { user, headset, nonce, .. } = attempt.request;
         let requester = Requester { user: user.0, headset: headset.0 };
-        let reply =
-            self.requesters.entry(requester).or_default().record_outcome(outcome, is_preparation);
+        let state = self.requesters.entry(requester).or_default();
+        let mut reply = state.record_outcome(outcome, is_preparation);
+        if let Some(version) = unseen_sign_out {
+            reply.set_outcome(RequestOutcome::Unavailable);
+            (reply.sign_out_version, state.last_reply) = (Some(version.0), None);
+        }
         control.send_request_reply(
             attempt.relay,
             ForwardedReply { requester, reply: RequestReply { nonce, ..reply } },

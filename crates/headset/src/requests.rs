@@ -39,8 +39,9 @@ struct PendingRequest {
     expires_at: LocalTime,
     phase: RequestPhase,
     prepared_version: Version,
-    /// Fixed at the first attempt.
+    /// Fixed at the first attempt, unless a preparation's reply has a `sign_out_version`.
     device_version: Option<Version>,
+    sign_out_version: Option<Version>,
     send_at: LocalTime,
     interval: Duration,
     last_reason: Option<String>,
@@ -73,6 +74,7 @@ impl RequestQueue {
             phase,
             prepared_version: Version(0),
             device_version: None,
+            sign_out_version: None,
             send_at: now,
             interval: MIN_REPEAT_INTERVAL,
             last_reason: None,
@@ -101,7 +103,12 @@ impl RequestQueue {
         now: LocalTime,
         device_version: Option<Version>,
     ) -> Option<HeadsetRequest> {
-        let pending = self.queue.front_mut().filter(|pending| pending.send_at <= now)?;
+        let pending = self.queue.front_mut()?;
+        if pending.sign_out_version.take_if(|version| Some(*version) == device_version).is_some() {
+            pending.device_version = device_version;
+        } else if now < pending.send_at {
+            return None;
+        }
         pending.send_at = now + pending.interval;
         let device_version = *pending.device_version.get_or_insert(device_version?);
         pending.interval = (pending.interval * 2).min(MAX_REPEAT_INTERVAL);
@@ -141,7 +148,7 @@ impl RequestQueue {
             // It says nothing about the commit that is under way.
             _ if reply.is_preparation && pending.phase != RequestPhase::Prepare => return None,
             RequestOutcome::Prepared => {
-                pending.phase = RequestPhase::Commit;
+                (pending.phase, pending.sign_out_version) = (RequestPhase::Commit, None);
                 pending.prepared_version = Revision::from(reply.revision).version;
                 pending.expires_at = pending.expires_at.max(now + MIN_COMMIT_TIMEOUT);
                 (pending.send_at, pending.interval) = (now, MIN_REPEAT_INTERVAL);
@@ -153,6 +160,8 @@ impl RequestQueue {
             RequestOutcome::Rejected => RequestResult::Rejected(reply.reason),
             RequestOutcome::Unavailable => {
                 pending.last_reason = Some(reply.reason);
+                pending.sign_out_version = (reply.sign_out_version.map(Version))
+                    .filter(|version| Some(*version) != pending.device_version);
                 return None;
             }
         };

@@ -111,6 +111,21 @@ impl HeadsetRequest {
         }
         Ok(Request { actor, ..Request::new(key, Command::Headset(command)) })
     }
+
+    /// Returns the version of a sign-out that preceded this sign-in's badge, if nothing is wrong with
+    /// the request except that its device had not seen that version.
+    pub(crate) fn find_unseen_sign_out(&self, state: &State) -> Option<Version> {
+        let device = state.snapshot.users.get(&self.user).filter(|user| user.holder.is_none())?;
+        let version = device.holding_changed_at;
+        let revision = Revision { version, ..state.snapshot.revision };
+        let command =
+            HeadsetCommand { holding_version: version.0, ..HeadsetCommand::new(state, self) };
+        (matches!(self.action, HeadsetAction::SignIn { .. })
+            && version > self.holding_version
+            && state.audit.find_time_after(revision, self.created_at_ms).is_none()
+            && command.derive_operation(&state.snapshot, &state.badges).is_ok())
+        .then_some(version)
+    }
 }
 
 impl HeadsetCommand {

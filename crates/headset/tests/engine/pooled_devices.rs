@@ -433,6 +433,22 @@ fn a_sign_out_that_waited_out_an_outage_does_not_override_a_later_badge() {
 }
 
 #[test]
+fn a_badge_signs_in_although_its_device_has_not_seen_an_operators_sign_out() {
+    for view_delay_ms in [0, 5, 50, 1000] {
+        let mut testbed = start_testbed();
+        testbed.submit_change([SignOut { device: "unit".into() }.into()]);
+        testbed.advance_until_commit();
+        testbed.clients[UNIT].receives_messages = false;
+        present_badge(&mut testbed, "bo", view_delay_ms);
+        testbed.clients[UNIT].receives_messages = true;
+        testbed.advance_millis(1000);
+        assert_eq!(get_holder_name(&testbed), Some("bo"), "view_delay_ms is {view_delay_ms}");
+        assert_eq!(find_partners(&mut testbed), [LASHER]);
+        assert_eq!(testbed.clients[UNIT].find_cue_times(Cue::RequestRefused), []);
+    }
+}
+
+#[test]
 fn a_sign_out_takes_one_version() {
     let mut testbed = start_testbed();
     let version = testbed.control.get_state().snapshot.revision.version.0;

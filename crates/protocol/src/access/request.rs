@@ -144,6 +144,10 @@ pub struct RequestReply {
     /// It answers `RequestPhase::Prepare`.
     #[prost(bool, tag = "5")]
     pub is_preparation: bool,
+    /// With `Unavailable`: the version of a sign-out that preceded the badge, but is not in the device's
+    /// view. Once it is, the device repeats the preparation with this `device_version`.
+    #[prost(uint64, optional, tag = "440")]
+    pub sign_out_version: Option<u64>,
 }
 
 /// The subject of a headset's certificate.

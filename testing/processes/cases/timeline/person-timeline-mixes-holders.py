@@ -35,7 +35,7 @@ def run_case(cluster, is_control):
             time.sleep(1)
             cluster.run_ctl("alert", "acknowledge", cluster.get_json("alert", "list")[0]["id"])
             time.sleep(0.5)
-            cluster.run_ctl("device", "sign-out", "D1", "--wait")
+            cluster.run_ctl("device", "sign-out", "D1")
     if not is_control:
         cluster.run_ctl("user", "remove", "Anna", "--confirm")
         cluster.run_ctl("backup", "--output", "backup")

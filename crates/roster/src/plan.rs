@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use quayvox_routing::operation::{AddChannel, AddUser, UpdateUser};
 use quayvox_routing::{
     ApplyChangeError, ChannelId, EntityKind, MAX_CHANNELS_PER_USER, MAX_OPERATION_COUNT,
-    NameResolver, Operation, Snapshot, User, UserId, fold_name, fold_number, normalize_name,
-    normalize_spacing, qualify_name,
+    NameResolver, Operation, Snapshot, User, UserId, check_guest_suffix, fold_name, fold_number,
+    normalize_name, normalize_spacing, qualify_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -310,6 +310,9 @@ impl Planner<'_> {
             (Identity::Unknown(name), number) if self.options.create_users => {
                 let is_shared =
                     count_new_users(name) + self.snapshot.collect_namesakes(name).len() > 1;
+                if let Err(error) = check_guest_suffix(name) {
+                    return self.report_issue(row, error.to_string(), None);
+                }
                 let name = self.validate_name(row, EntityKind::User, name)?;
                 match number {
                     _ if !is_shared => Some(name),

@@ -60,7 +60,9 @@ pub use ids::*;
 pub use line_changes::derive_line_removal;
 pub use lines::*;
 pub use losses::{Loss, collect_route_losses};
-pub use names::{EntityKind, MAX_NAME_LENGTH, fold_name, normalize_name};
+pub use names::{
+    EntityKind, GUEST_SUFFIX, MAX_NAME_LENGTH, check_guest_suffix, fold_name, normalize_name,
+};
 pub use numbers::{MAX_NUMBER_LENGTH, fold_number, fold_reference, normalize_number, qualify_name};
 pub use operation::{Change, Operation, PublicOperation};
 pub use operation_names::{NameKey, NameUse};

@@ -10,6 +10,9 @@ use crate::OperationError;
 /// In characters.
 pub const MAX_NAME_LENGTH: usize = 128;
 
+/// It marks a guest wherever a name appears, even on a headset that knows no profiles.
+pub const GUEST_SUFFIX: &str = " (guest)";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum EntityKind {
     Site,
@@ -36,6 +39,14 @@ pub fn fold_name(name: &str) -> String {
         return name.to_ascii_lowercase();
     }
     name.nfd().default_case_fold().nfd().collect()
+}
+
+/// Fails if `name`, the new name of a person or device, would pass for a guest's.
+pub fn check_guest_suffix(name: &str) -> Result<(), OperationError> {
+    match name.trim_end().ends_with(')') && fold_name(name).ends_with(GUEST_SUFFIX.trim()) {
+        true => Err(OperationError::GuestSuffix(name.into())),
+        false => Ok(()),
+    }
 }
 
 /// Returns the stored form of a new name: trimmed and in NFC.

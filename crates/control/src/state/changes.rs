@@ -9,8 +9,10 @@ use quayvox_routing::{
     SiteId, Snapshot, User, UserKind, Version, collect_route_losses, describe_operation, fold_name,
 };
 
+use super::guests::check_new_names;
 use super::merge::rebase_change;
 use super::node_rules::check_nodes;
+use super::replay::Rule;
 use super::validation::reject_as_invalid;
 use crate::*;
 
@@ -64,6 +66,9 @@ pub(super) fn prepare_change(
     let applied = before
         .apply_requested_change(&change, Some(recovery))
         .map_err(|error| reject_change(&change, error))?;
+    if request.has_rule(Rule::GuestNames) && !matches!(request.command, Some(Command::Restore(_))) {
+        check_new_names(before, &change).map_err(|error| reject_change(&change, error))?;
+    }
     check_sites(request, &change, before, &applied)?;
     if command.is_unconfirmed {
         check_losses(command, before, &applied)?;
@@ -330,7 +335,7 @@ fn has_same_settings_and_members(old: &Channel, new: &Channel) -> bool {
 #[cfg(test)]
 mod tests {
     use quayvox_routing::Lineage;
-    use quayvox_routing::operation::{AddChannel, AddUser, RemoveUser, UpdateUser};
+    use quayvox_routing::operation::{AddChannel, AddDevice, AddUser, RemoveUser, UpdateUser};
 
     use super::*;
 
@@ -374,6 +379,31 @@ mod tests {
                 state.apply_request(&Request { sites, rules_version, ..request }).is_ok()
             });
             assert_eq!(results, [false, is_allowed], "{operation:?}");
+        }
+    }
+
+    #[test]
+    fn no_person_or_device_gets_a_guests_name_but_an_earlier_one_stays() {
+        let rename = |user: &str, name: &str| {
+            UpdateUser { user: user.into(), name: Some(name.into()), ..Default::default() }.into()
+        };
+        for (operation, is_allowed) in [
+            (Operation::add_user("Bo (guest)"), false),
+            (Operation::add_user("Bo(GUEST) "), false),
+            (AddDevice { label: "A17 (guest)".into(), ..Default::default() }.into(), false),
+            (rename("Anna", "Anna (Guest)"), false),
+            (rename("Ben (guest)", "Ben (guest)"), true),
+            (rename("Ben (guest)", "Ben"), true),
+            (Operation::add_user("Bo Guest"), true),
+        ] {
+            let results = [3, 4].map(|rules_version| {
+                let mut state = create_state();
+                let earlier = Request::new("earlier", &Operation::add_user("Ben (guest)").into());
+                state.apply_request(&Request { rules_version: 3, ..earlier }).unwrap();
+                let request = Request::new("key", &Change::from(operation.clone()));
+                state.apply_request(&Request { rules_version, ..request }).is_ok()
+            });
+            assert_eq!(results, [true, is_allowed], "{operation:?}");
         }
     }
 

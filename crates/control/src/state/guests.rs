@@ -2,21 +2,40 @@
 
 use bytes::Bytes;
 use prost::Message;
-use quayvox_routing::operation::{AddExternalUser, RemoveUser};
-use quayvox_routing::{Change, Operation, Profile, UserId, fold_name};
+use quayvox_routing::operation::{AddExternalUser, RemoveUser, UpdateUser};
+use quayvox_routing::{
+    ApplyChangeError, Change, GUEST_SUFFIX, Operation, Profile, Snapshot, UserId,
+    check_guest_suffix, fold_name,
+};
 
 use crate::{ChangeCommand, EnrolmentToken, Rejection, Request, State};
 
-const NAME_SUFFIX: &str = " (guest)";
-
-/// The suffix marks a guest wherever a name appears, even on a headset that knows no profiles.
 pub fn get_guest_user_name(name: &str) -> String {
     let name = name.trim();
-    if fold_name(name).ends_with(NAME_SUFFIX) {
+    if fold_name(name).ends_with(GUEST_SUFFIX) {
         name.into()
     } else {
-        format!("{name}{NAME_SUFFIX}")
+        format!("{name}{GUEST_SUFFIX}")
     }
+}
+
+/// Fails if `change` names a person or device like a guest. One who has such a name keeps it.
+pub(super) fn check_new_names(before: &Snapshot, change: &Change) -> Result<(), ApplyChangeError> {
+    for (index, operation) in change.operations.iter().enumerate() {
+        let name = match operation {
+            Operation::AddUser(addition) => &addition.name,
+            Operation::AddDevice(addition) => &addition.label,
+            Operation::UpdateUser(UpdateUser { name: Some(name), .. }) => name,
+            _ => continue,
+        };
+        if let Err(error) = check_guest_suffix(name)
+            && (operation.get_user_name().and_then(|name| before.find_user(name)))
+                .is_none_or(|user| user.get_plain_name() != name)
+        {
+            return Err(ApplyChangeError::Operation { index, error });
+        }
+    }
+    Ok(())
 }
 
 /// Adds a guest, its membership and its enrolment token in one step.

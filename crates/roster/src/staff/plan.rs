@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use quayvox_routing::operation::{AddUser, ChangeBadge, RemoveUser, UpdateUser};
 use quayvox_routing::{
     Applied, ApplyChangeError, Change, EntityKind, MAX_OPERATION_COUNT, NameResolver, Operation,
-    Snapshot, User, UserId, fold_number, normalize_name, normalize_spacing, qualify_name,
-    transliterate_name,
+    Snapshot, User, UserId, check_guest_suffix, fold_number, normalize_name, normalize_spacing,
+    qualify_name, transliterate_name,
 };
 
 use super::{PersonChange, PersonUpdate, SyncPreview};
@@ -192,7 +192,9 @@ impl<'a> SyncPlanner<'a> {
             (None, name) if name.is_empty() => {
                 return Err(("no user has the row's number, and the row has no name".into(), None));
             }
-            (_, name) => normalize_name(EntityKind::User, &name)
+            (Some(user), name) if name == user.get_plain_name() => name.into_owned(),
+            (_, name) => check_guest_suffix(&name)
+                .and_then(|()| normalize_name(EntityKind::User, &name))
                 .map_err(|error| (error.to_string(), None))?
                 .to_string(),
         };

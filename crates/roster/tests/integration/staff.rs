@@ -186,6 +186,8 @@ fn each_invalid_row_is_an_issue_and_its_person_is_no_leaver() {
     assert_eq!(preview.confirmation_reasons, [""; 0]);
     let issues = port.list_issues("1;Visitor;;;\n2;Bo;;;");
     assert!(issues[0].starts_with("2: user \"Visitor\" already exists"), "{issues:?}");
+    let issues = port.list_issues("1;Anna;;;\n2;Bo (guest);;;");
+    assert!(issues[0].starts_with("3: \"Bo (guest)\" ends with"), "{issues:?}");
     let issues = port.list_issues("7;Visitor;;;\n8;Visitor;;;");
     assert!(issues[0].starts_with("3: row 2 has the same name"), "{issues:?}");
 }

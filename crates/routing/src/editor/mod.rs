@@ -88,6 +88,10 @@ pub enum OperationError {
         "{name:?} cannot be both a name or label, and the employee number of {user:?}; give the name or label a prefix"
     )]
     NameIsNumber { name: String, user: String },
+    #[error(
+        "{0:?} ends with \"(guest)\", which marks a guest; choose another name, or add a guest"
+    )]
+    GuestSuffix(String),
     #[error("the name {0:?} is at the limit of {MAX_NAMESAKE_COUNT} people")]
     TooManyNamesakes(String),
     #[error("{name:?} is ambiguous: {count} people have that name; use one of {candidates}")]

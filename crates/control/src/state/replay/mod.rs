@@ -68,6 +68,8 @@ pub(crate) enum Rule {
     RelayCopy,
     /// The inverse of a removal gives the user or channel its former id.
     StableIds,
+    /// No person or device gets a name that marks a guest.
+    GuestNames,
 }
 
 impl Rule {
@@ -75,7 +77,7 @@ impl Rule {
         use Rule::*;
         match self {
             DurableRevocations => 1,
-            OrdinaryRestores | PatchSplits | RelayCopy | StableIds => 4,
+            GuestNames | OrdinaryRestores | PatchSplits | RelayCopy | StableIds => 4,
             Origins | AccountVersions | SessionDigests | ScheduleOwnership => 2,
             CurrentCommands | LoggedSites | CancellationRecords | ExemptSizing | PatchInverses
             | ExactSiteLimits | AuditMarks | ExplicitRoleChanges | ListedRights | ScheduleOrder => {

@@ -6,7 +6,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_protocol::trunk::TrunkMessage;
 use quayvox_routing::{
-    MAX_CHANNELS_PER_USER, MAX_NAME_LENGTH, NodeId, Revision, SiteId, UserId, UserKind,
+    MAX_CHANNELS_PER_USER, MAX_NAME_LENGTH, NodeId, Revision, SiteId, User, UserId, UserKind,
 };
 
 use super::Coordinator;
@@ -14,6 +14,11 @@ use super::alert_table::OfferCause;
 
 /// A relay that is not a distributor passes alerts to this many relays of its site.
 const FORWARDING_PEER_COUNT: usize = 2;
+
+/// Returns whether `sender`, who is `None` once removed, may be a previous holder of `device`.
+fn may_have_held(device: &User, sender: Option<&User>) -> bool {
+    device.kind == UserKind::Device && sender.is_none_or(|user| user.holding_changed_at.0 > 0)
+}
 
 impl Coordinator {
     /// Adopts an unknown alert that a headset holds, and answers with the alert's current state.
@@ -54,8 +59,20 @@ impl Coordinator {
             let device = snapshot.users.get(&subject).filter(|_| offer.user_name.is_empty());
             let sender = snapshot.users.get(&UserId(id.user)).or(device);
             let has_site = snapshot.topology.sites.contains_key(&SiteId(offer.site));
+            let mut user_name: String =
+                truncate_name(sender.map_or(&offer.user_name, |user| &user.name));
+            // Only this headset vouches for the alert. To refuse it could lose a real one.
+            if let Some(reporter) = snapshot.users.get(&subject)
+                && !is_sender
+                && !may_have_held(
+                    reporter,
+                    snapshot.users.get(&UserId(id.user)).map(|user| &**user),
+                )
+            {
+                user_name += &format!(" (reported by {})", reporter.name);
+            }
             let alert = Alert {
-                user_name: truncate_name(sender.map_or(&offer.user_name, |user| &user.name)),
+                user_name,
                 acknowledged_by: offer.acknowledged_by.as_deref().map(truncate_name),
                 site: if has_site { offer.site } else { session.site.0 },
                 user_number: None,

@@ -325,3 +325,13 @@ fn a_second_restart_keeps_the_pending_correction_of_a_logged_alert() {
     let alert = fetch_alert(&mut cluster);
     assert!(alert.age_ms > 150_000 && alert.is_age_measured, "{alert:?}");
 }
+
+#[test]
+fn an_alert_that_only_another_users_headset_has_offered_names_that_user_too() {
+    for (index, expected) in [(0, "user0"), (1, "user0 (reported by user1)")] {
+        let mut cluster = start_cluster();
+        let offer = Alert { id: ALERT, user_name: "user0".into(), ..Alert::default() };
+        exchange_message(&mut cluster, index, HeadsetMessage::OfferAlert(offer));
+        assert_eq!(cluster.headsets[2].alerts[0].user_name, expected);
+    }
+}

@@ -8,7 +8,6 @@ mod failover;
 mod faulty_headset;
 mod forwarding;
 mod hedging;
-mod known_issues;
 mod limits;
 mod overload;
 mod patches;

@@ -309,9 +309,11 @@ impl ReceiptLog {
 
 impl crate::Headset {
     /// States the host's Unix time, at the start. It need not be right: it measures the time since
-    /// receipts that the previous process stored before it knew the cluster's time.
+    /// receipts that the previous process stored before it knew the cluster's time, and since an
+    /// emergency that it could not deliver.
     pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
         self.outputs.receipts.set_wall_clock(now, time_ms);
+        self.emergencies.set_wall_clock(now, time_ms);
     }
 }
 

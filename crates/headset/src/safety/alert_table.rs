@@ -7,6 +7,7 @@ use quayvox_protocol::access::{
     Alert, AlertId, AlertProgress, HeadsetMessage, HeldAlert, Location, STALE_ALERT_AGE_MS,
     compute_open_alert_limit,
 };
+use quayvox_protocol::recording::ClockOffset;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{ChannelId, SiteId, UserId};
 
@@ -23,6 +24,8 @@ const UNHEARD_TIMEOUT: Duration = Duration::from_millis(700);
 /// Exceeds the alerts of a mass emergency, whose acknowledgements one relay may deliver late.
 const ENDED_HISTORY_LENGTH: usize = 32_768;
 const STORED_ENDED_COUNT: usize = 64;
+/// Bounds the error from a wall clock that was set between two starts, as on a device with no RTC.
+const MAX_DOWNTIME_MS: u64 = 3_600_000;
 
 /// An alert that this user raised or acknowledged, until the audit log has closed it.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -34,6 +37,9 @@ pub(crate) struct StoredAlert {
     /// The opposite of `Entry::has_local_press`.
     #[prost(bool, tag = "240")]
     is_received: bool,
+    /// The Unix time of the press, until a relay has the alert.
+    #[prost(int64, optional, tag = "440")]
+    pressed_at_ms: Option<i64>,
 }
 
 struct Entry {
@@ -46,6 +52,8 @@ struct Entry {
     is_own: bool,
     /// Like `is_own`, which a restart sets for each stored alert.
     has_local_press: bool,
+    /// See `StoredAlert::pressed_at_ms`.
+    pressed_at_ms: Option<i64>,
     arrived_at: LocalTime,
     offer_at: LocalTime,
     offer_interval: Duration,
@@ -59,6 +67,7 @@ impl Entry {
             is_acknowledging: false,
             is_own: false,
             has_local_press: false,
+            pressed_at_ms: None,
             arrived_at: now,
             offer_at,
             offer_interval: MIN_OFFER_INTERVAL,
@@ -101,17 +110,27 @@ pub(crate) struct Emergencies {
     /// Set while the user has an open alert that reaches no other headset.
     unheard_since: Option<LocalTime>,
     has_unstored_change: bool,
+    wall_offset: Option<ClockOffset>,
 }
 
 impl Emergencies {
     pub fn new(now: LocalTime, user: UserId, stored: &[StoredAlert]) -> Self {
         let entries = stored.iter().cloned().map(|stored| {
-            let StoredAlert { mut alert, is_acknowledging, is_received } = stored;
+            let StoredAlert { mut alert, is_acknowledging, is_received, pressed_at_ms } = stored;
             // The time for which the headset was off is unknown.
             alert.is_age_measured &= alert.age_ms >= STALE_ALERT_AGE_MS;
             alert.age_ms = alert.age_ms.max(STALE_ALERT_AGE_MS);
             let (id, entry) = (alert.id, Entry::new(now, alert, now));
-            (id, Entry { is_acknowledging, is_own: true, has_local_press: !is_received, ..entry })
+            (
+                id,
+                Entry {
+                    is_acknowledging,
+                    is_own: true,
+                    has_local_press: !is_received,
+                    pressed_at_ms,
+                    ..entry
+                },
+            )
         });
         Self {
             subject: user,
@@ -131,6 +150,24 @@ impl Emergencies {
                 .then(|| now + MAX_URGENT_OFFER_INTERVAL),
             unheard_since: None,
             has_unstored_change: false,
+            wall_offset: None,
+        }
+    }
+
+    /// Adds the time for which the headset was off to each alert that no relay had before its restart.
+    pub fn set_wall_clock(&mut self, now: LocalTime, time_ms: i64) {
+        if self.wall_offset.replace(ClockOffset::from_sample(now, time_ms)).is_some() {
+            return;
+        }
+        for entry in self.entries.values_mut() {
+            let alert = entry.alert.build_message(now);
+            let age_ms = entry.pressed_at_ms.and_then(|time| time_ms.checked_sub(time));
+            if let Some(age_ms) = age_ms.and_then(|age_ms| u64::try_from(age_ms).ok())
+                && age_ms.checked_sub(alert.age_ms).is_some_and(|time| time < MAX_DOWNTIME_MS)
+            {
+                entry.alert =
+                    HeldAlert::new(now, Alert { age_ms, is_age_measured: false, ..alert });
+            }
         }
     }
 
@@ -145,6 +182,7 @@ impl Emergencies {
                     alert: entry.alert.build_message(now),
                     is_acknowledging: entry.is_acknowledging,
                     is_received: !entry.has_local_press,
+                    pressed_at_ms: entry.pressed_at_ms,
                 });
             stored.collect()
         })
@@ -322,9 +360,15 @@ impl Emergencies {
                 ..Alert::default()
             };
             let offer_at = if self.count_own_open() == 0 { now } else { self.next_press_at };
+            let pressed_at_ms = self.wall_offset.map(|offset| offset.convert_time(now));
             self.entries.insert(
                 id,
-                Entry { is_own: true, has_local_press: true, ..Entry::new(now, alert, offer_at) },
+                Entry {
+                    is_own: true,
+                    has_local_press: true,
+                    pressed_at_ms,
+                    ..Entry::new(now, alert, offer_at)
+                },
             );
             self.offer_queue.insert((offer_at, id));
             self.local_ids.insert(id);
@@ -363,6 +407,7 @@ impl Emergencies {
         let create_entry = || Entry::new(now, alert.clone(), now + MAX_URGENT_OFFER_INTERVAL);
         let entry = self.entries.entry(id).or_insert_with(create_entry);
         self.offer_queue.insert((entry.offer_at, id));
+        entry.pressed_at_ms = None;
         let was_open = entry.alert.is_open();
         let was_confirmed = std::mem::replace(&mut entry.is_confirmed, true);
         if was_open && !was_confirmed {

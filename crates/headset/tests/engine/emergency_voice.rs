@@ -222,21 +222,27 @@ fn an_acknowledgement_before_the_first_view_applies_only_for_a_dispatcher() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn the_age_of_an_undelivered_alert_includes_the_time_in_which_its_sender_was_off() {
-    let mut testbed = start_testbed();
-    testbed.set_link_state(TALKER, LinkState::Down);
-    raise_emergency(&mut testbed, 100);
-    // A client with no state and no link stands in for the one that is off.
-    let stored_state = std::mem::take(&mut testbed.clients[TALKER].stored_state);
-    testbed.restart_client(TALKER);
-    testbed.set_link_state(TALKER, LinkState::Down);
-    testbed.advance_millis(10_000);
-    testbed.clients[TALKER].stored_state = stored_state;
-    testbed.restart_client(TALKER);
-    testbed.advance_millis(2000);
-    let age_ms = testbed.clients[DISPATCHER].engine.get_status(testbed.now).alerts[0].age_ms;
-    assert!(age_ms >= 11_000, "known issue: age_ms is {age_ms}, 12100 ms after the press");
+    // A wall clock that has been set back, or forward by a day, adds nothing.
+    for (step_ms, expected_s) in [(0, 11..13), (-60_000, 2..8), (86_400_000, 2..8)] {
+        let mut testbed = start_testbed();
+        // An offer on an open connection would be delivered after the outage.
+        testbed.restart_client(TALKER);
+        testbed.set_link_state(TALKER, LinkState::Down);
+        testbed.clients[TALKER].engine.set_wall_clock(testbed.now, 1_000_000);
+        raise_emergency(&mut testbed, 100);
+        // A client with no state and no link stands in for the one that is off.
+        let stored_state = std::mem::take(&mut testbed.clients[TALKER].stored_state);
+        testbed.restart_client(TALKER);
+        testbed.set_link_state(TALKER, LinkState::Down);
+        testbed.advance_millis(10_000);
+        testbed.clients[TALKER].stored_state = stored_state;
+        testbed.restart_client(TALKER);
+        testbed.clients[TALKER].engine.set_wall_clock(testbed.now, 1_010_100 + step_ms);
+        testbed.advance_millis(2000);
+        let age_ms = testbed.clients[DISPATCHER].engine.get_status(testbed.now).alerts[0].age_ms;
+        assert!(expected_s.contains(&(age_ms / 1000)), "age_ms is {age_ms} for step_ms {step_ms}");
+    }
 }
 
 /// A shell executes a queued talk command later, with the time of its arrival.

@@ -44,7 +44,7 @@ On-time share of `limits/critical-120` in the simulator, which was 72% with 30 h
 | The same, as in the scenario (20 seeds) | 99.993 or more | 99.69 at worst; 15 seeds reach 99.9 |
 
 The last two rows also have other changes to congestion and views. Three of the five seeds that miss at 40 do so with no event at all; the others get 99.83 and 99.85.
-The long slots have a price: an alarm ends up to 1 s late, and a cut together with a relay's pause took 2.18 s to alarm above 32 users.
+The long slots have a price: an alarm ends up to 1 s late.
 
 ## Results
 
@@ -71,12 +71,44 @@ On real processes with 4 cores, `critical-120` was 99.998% and 99.995% on time. 
 
 Headsets and relays of 0.2.1 state no duty, so a relay infers one for them, in `assume_duty`, and converts the list in `flat_lists.rs`. Both can go with that release.
 
-Above 32 headsets, no record says which channel a holder of the speak right has selected, so each counts as the departed speaker's successor.
-Counting only those who have spoken gave that missing alarm, but also alarmed all 33 listeners whenever the only recent talker went off shift.
-It was reverted. The relay's list would have to carry each headset's selection.
+## The last speaker above 32 headsets
+
+No record says which channel a holder of the speak right has selected, so each counted as the departed speaker's successor, and the alarm was missing.
+
+| Option | Verdict |
+| --- | --- |
+| Count only those who have spoken | Built and reverted: it alarmed all 33 listeners whenever the only recent talker went off shift |
+| Successors announce themselves at a departure | Not built: 120 speakers would all send at once, and each pong would carry their records |
+| One bit for each listener, "someone else has selected this channel" | Not built: it cannot tell whether the member who left had selected it, and it races with the departure |
+| **Presence carries each headset's talk channel, and the list one flag** | Kept. Only a holder of the right who would speak elsewhere states anything, and the flag waits for the 1 s slot |
+
+The flag lives in presence, not in the register, so it ends with the contact: a lost member counts as a speaker, as before. A new speaker is listed before it has stated
+anything, so it silences the alarm at once, but ends it only after 2 s. The first version lacked that, and a relief on another channel ended the alarm for good.
+
+## A relay that stops during a loss
+
+The slots were blamed for an alarm of 2.2 s. A sweep of the stop's time, on 36 headsets, showed three delays, of which the slot was the least.
+
+| Delay | Fix |
+| --- | --- |
+| A stopped relay's presence lasts 0.7 s, so that a short pause alarms no one | It ends at once for a member whom another relay has just lost |
+| An idle trunk fails only after 1.45 s | The first loss starts the monitoring that speech otherwise starts: 120 ms |
+| An idle headset notices its primary's stop after up to 0.9 s, and takes reports only from it | The standby sends its own, marked as a substitute |
+
+With the first two, the worst alarm took 2.35 s; with all three, 1.81 s, at another site (27 combinations of time, relay and speech). Nothing is added on Wi-Fi unless a relay fails within
+1.9 s of a loss. A shorter pause timeout was rejected: it fixes neither of the other delays, and brings back false alarms.
+
+## Lost state
+
+- A headset with no stored run began at run 1 each time, so an acknowledgement covered its next loss. It now states 0, and continues from the relay's register. That costs one exchange, so only a lift's members get it.
+- When every relay lost its disk, no one knew of a lost headset. Expecting each unknown headset for 5 minutes would alarm for everyone who is off shift. The control nodes already hold each
+  session's last report, so a starting relay fetches the duties from them.
 
 ## A presumed speaker's mute
 
 `tools.promise_check` on a loaded host often left the talker with a lasting alarm for a listener who heard it. We suspected frozen echoes and the trunks; a trace showed that no evidence had failed.
 The listener had a speak right and no microphone. After each unmute it counted as a speaker until its first record, so a mute within that time was the departure of the last other speaker, whose alarm only a successor ends.
 Such a member now needs a successor only if it was lost. A real predecessor's alarm is unaffected, since a presumed speaker never ends it.
+
+A second reading found a hole in that fix. When one change removed the speaker and took the lift below 33 headsets, no record had been due, yet the speaker counted as presumed.
+That state is now taken from before the change, and whoever was heard in the last 10 s is never presumed.

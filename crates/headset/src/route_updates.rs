@@ -258,6 +258,9 @@ impl Headset {
             self.uplink.start_stream(self.rng.random(), stream, self.rng.random());
             self.supervision = Supervision::new(stream, self.supervision.take_restored_members());
             self.supervision.apply_view(now, view);
+            if self.own_duty.is_powering_off() {
+                self.supervision.start_power_off(now, false);
+            }
             self.update_presence_alarms(now);
             self.alarms.clear_acknowledgements(now);
         }

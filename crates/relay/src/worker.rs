@@ -105,6 +105,8 @@ pub(crate) enum Instruction {
     SetTrunk(Box<TrunkSetup>),
     SetIngressRank(NodeId, IngressRank),
     RemoveTrunk(NodeId),
+    /// For one lease, a short silence of the peer counts as its failure.
+    MonitorTrunk(NodeId),
 }
 
 /// What this relay's heartbeats advertise.

@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use imbl::OrdMap;
-use quayvox_protocol::access::{PRESENCE_TIMEOUT, SESSION_TIMEOUT};
+use quayvox_protocol::access::{
+    Duty, LOST_CONTACT_LIFETIME, PRESENCE_TIMEOUT, SESSION_TIMEOUT, get_device_tag,
+};
 use quayvox_protocol::distribution::{RelayToControl, STATUS_TIMEOUT, SessionReport};
 use quayvox_protocol::time::LocalTime;
+use quayvox_protocol::trunk::{DutyRecord, DutyRecords};
 use quayvox_routing::{HeadsetId, NodeId, Revision, Role, SiteId, Snapshot, Topology, UserId};
 
 use super::former_headsets::FormerHeadsets;
@@ -99,6 +102,8 @@ pub(super) struct HeadsetEvidence {
     is_locked: bool,
     /// Its talk button is on an emergency.
     answers_emergency: bool,
+    /// The greatest that it has stated.
+    duty: Option<Duty>,
 }
 
 /// What is known of a headset's sessions, from the least to the most certain sign of one.
@@ -194,6 +199,7 @@ impl Evidence {
         if let Some(stored) = report.stored.map(Revision::from).max(headset.stored.get_newest()) {
             headset.stored.record_revision(now, stored);
         }
+        headset.duty = headset.duty.max(report.device_details.and_then(|details| details.duty));
         if is_heard {
             headset.relays.push(relay);
             (headset.is_absent, headset.may_be_running) = (false, true);
@@ -362,6 +368,30 @@ impl Evidence {
         let reported =
             Some(headset.last_report).filter(|contact| *contact != LastContact::default());
         sessions.chain(reported).max_by_key(|contact| contact.time)
+    }
+
+    /// Returns the duties of the headsets that were recently running at the site of `relay`.
+    pub(crate) fn collect_duties(
+        &self,
+        now: LocalTime,
+        snapshot: &Snapshot,
+        relay: NodeId,
+    ) -> DutyRecords {
+        let site = snapshot.topology.nodes.get(&relay).map(|node| node.site);
+        let keys = site.into_iter().flat_map(|site| self.iter_running_headsets(site));
+        let records = keys.filter_map(|key @ (subject, headset)| {
+            let silence = now - self.find_last_contact(subject, headset)?.time;
+            let user = snapshot.users.get(&snapshot.get_acting_user(subject))?;
+            (silence < LOST_CONTACT_LIFETIME).then_some(DutyRecord {
+                user: user.id.0,
+                device_tag: get_device_tag(user, key).into(),
+                duty: self.get_headset(key)?.duty?,
+                silence_s: silence.as_secs() as u32,
+                is_restored: true,
+                ..DutyRecord::default()
+            })
+        });
+        DutyRecords { records: records.collect() }
     }
 
     /// Returns whether a relay has heard the headset, and it has not powered off in order since.

@@ -233,6 +233,13 @@ impl Control {
                     verification.add_rejections(relay, rejections, store);
                 }
             }
+            RelayToControl::FetchDuties(()) => {
+                let duties =
+                    self.relays.evidence.collect_duties(self.now, &store.state.snapshot, relay);
+                if !duties.records.is_empty() {
+                    self.relays.send_bulk_message(relay, ControlToRelay::Duties(duties));
+                }
+            }
             RelayToControl::Discarded(routes) => self.handle_discarded_routes(relay, routes),
             RelayToControl::Subscribe(_)
             | RelayToControl::Unsubscribe(())

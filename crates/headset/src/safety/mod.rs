@@ -15,7 +15,7 @@ use quayvox_audio::Cue;
 use quayvox_protocol::access::HeadsetMessage;
 use quayvox_protocol::datagram::{CaptureTime, Pong};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::UserId;
+use quayvox_routing::{ChannelId, UserId};
 
 use crate::{Event, Headset};
 pub(crate) use alarms::Alarms;
@@ -134,14 +134,19 @@ impl Headset {
         }
     }
 
-    /// States and stores this headset's duty, if that has changed.
+    /// States this headset's duty and talk channel, and stores its run, if those have changed.
     pub(crate) fn update_duty(&mut self) {
         let is_locked = self.supervision.is_powering_off() || !self.may_have_wearer;
         self.own_duty.set_wearer(self.wearer, is_locked);
         self.own_duty.set_faults(self.device_reports.get_faults());
         let duty = self.own_duty.get_duty();
-        if let Some(message) = self.device_reports.edit_details(|details| details.duty = Some(duty))
-        {
+        let (now, local) = (self.listener.input_at, self.transmitter.get_supervised_channel());
+        if let Some(message) = self.device_reports.edit_details(|details| {
+            (details.duty, details.is_powering_off) = (Some(duty), self.own_duty.is_powering_off());
+            let stated = details.talk_channel.map(ChannelId);
+            details.talk_channel =
+                self.supervision.choose_stated_channel(now, stated, local).map(|id| id.0);
+        }) {
             self.connections.broadcast_message(message, &mut self.outputs);
         }
         if self.store.get_record().duty_run != duty.run {

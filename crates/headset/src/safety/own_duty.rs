@@ -20,8 +20,10 @@ pub(crate) struct OwnDuty {
 }
 
 impl OwnDuty {
+    /// `previous_run` is 0 if none is stored.
     pub fn new(previous_run: u32) -> Self {
-        let duty = Duty { run: previous_run.saturating_add(1), is_off: false };
+        let duty =
+            Duty { run: previous_run.saturating_add((previous_run > 0).into()), is_off: false };
         Self {
             duty,
             wearer: None,
@@ -58,16 +60,25 @@ impl OwnDuty {
         self.duty.run = self.duty.run.saturating_add(1);
     }
 
-    /// Takes this headset's register at a relay, which is ahead if the stored run was lost.
+    /// Takes this headset's register at a relay, which is ahead if the stored run was lost. Run 0
+    /// may repeat that of an earlier start, so it always ends here.
     pub fn handle_register(&mut self, register: Duty) {
         self.confirmed = self.confirmed.max(register);
-        if register > self.duty {
+        if register > self.duty || self.duty.run == 0 {
             self.duty.run = register.run.saturating_add(1);
         }
     }
 
+    /// A locked device also ends the next run, which a relay presumes once a sign-in commits.
     pub fn start_power_off(&mut self, now: LocalTime) {
+        if self.powered_off_at.is_none() && self.duty.is_off {
+            self.start_run();
+        }
         self.powered_off_at.get_or_insert(now);
+    }
+
+    pub fn is_powering_off(&self) -> bool {
+        self.powered_off_at.is_some()
     }
 
     pub fn is_power_off_complete(&self, now: LocalTime) -> bool {

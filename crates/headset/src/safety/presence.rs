@@ -19,6 +19,8 @@ pub(crate) struct Presence {
     reports: BTreeMap<(ConnectionId, ChannelId), Arc<Reachability>>,
     /// The primary's latest report for each channel of the view, and the sites that are cut off.
     current: BTreeMap<ChannelId, (Arc<Reachability>, Vec<u32>)>,
+    /// The sender of each channel's latest report, if that has `Reachability::replaces_primary`.
+    substitutes: BTreeMap<ChannelId, ConnectionId>,
     /// The primary is cut off on an older lineage, in which the channels may differ from the view's.
     has_older_lineage: bool,
     /// The primary is behind the view, and lacks a talker who has since joined a safety-critical channel.
@@ -53,6 +55,8 @@ impl Presence {
         } else if id.is_call() {
             self.reports.retain(|(source, channel), _| *source != connection || !channel.is_call());
         }
+        self.substitutes.remove(&id);
+        self.substitutes.extend(report.replaces_primary.then_some((id, connection)));
         let previous = self.reports.remove(&(connection, id));
         let has_flat_lists = report.member_list.is_none() && !report.members.is_empty();
         let flat_list = has_flat_lists.then(|| report.convert_flat_lists());
@@ -117,7 +121,8 @@ impl Presence {
                 })
         });
         for channel in channels {
-            let report = primary.and_then(|primary| self.reports.get(&(primary, channel.id)));
+            let mut sources = self.substitutes.get(&channel.id).copied().into_iter().chain(primary);
+            let report = sources.find_map(|source| self.reports.get(&(source, channel.id)));
             let Some(report) = report.filter(|report| !report.is_final) else { continue };
             let (_, previous_sites) = self.current.remove(&channel.id).unwrap_or_default();
             // A relay that has started during a partition never knew who is behind it.

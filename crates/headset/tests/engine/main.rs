@@ -14,7 +14,7 @@ mod failover;
 mod faulty_talker;
 mod known_issues;
 mod large_channels;
-mod lift_known_issues;
+mod lift_faults;
 mod mass_emergency;
 mod memory;
 mod outages;

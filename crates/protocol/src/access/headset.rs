@@ -184,6 +184,13 @@ pub struct DeviceDetails {
     /// evacuations of both.
     #[prost(uint32, optional, tag = "200")]
     pub near_site: Option<u32>,
+    /// The channel of the next burst, or 0 for none. A headset states it only once it has a speak right
+    /// on a safety-critical channel over the headset limit, and would speak elsewhere.
+    #[prost(uint32, optional, tag = "440")]
+    pub talk_channel: Option<u32>,
+    /// No sign-in will unlock this device.
+    #[prost(bool, tag = "441")]
+    pub is_powering_off: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]

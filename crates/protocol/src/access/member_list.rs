@@ -9,6 +9,7 @@ use crate::trunk::Availability;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message)]
 pub struct Duty {
     /// Increases at each start and sign-in, and when a lift's member regains its link or its devices.
+    /// A headset with no stored run states 0 until a relay has returned its register.
     #[prost(uint32, tag = "1")]
     pub run: u32,
     /// The run has ended with a power-off or a sign-out.
@@ -37,6 +38,9 @@ pub struct ListedHeadset {
     pub duty: Option<Duty>,
     #[prost(enumeration = "Recency", tag = "4")]
     pub recency: i32,
+    /// Over the headset limit: it can be reached, and `DeviceDetails::talk_channel` is another channel.
+    #[prost(bool, tag = "5")]
+    pub has_other_channel: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, prost::Message)]

@@ -41,6 +41,8 @@ pub const ACCESS_VERSION: u8 = 1;
 /// A relay reports a headset as unreachable after this long with no datagram from it. A headset
 /// pings each relay at least every 700 ms, and every 25 ms after a missed reply.
 pub const PRESENCE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// After this long without contact, a user more likely has ended the shift without a power-off.
+pub const LOST_CONTACT_LIFETIME: Duration = Duration::from_secs(300);
 /// A relay closes a session after this long with no datagram. A shorter roam needs no handshake.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(15);
 /// The same for a dormant session.

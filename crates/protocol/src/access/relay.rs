@@ -199,6 +199,10 @@ pub struct Reachability {
     /// The relay is no longer the primary, and its previous report is outdated.
     #[prost(bool, tag = "21")]
     pub is_withdrawn: bool,
+    /// A relay has failed while a member's loss was under way. A standby's report then counts until the
+    /// primary's next one.
+    #[prost(bool, tag = "440")]
+    pub replaces_primary: bool,
 }
 
 /// One headset of a user, as its streams identify it.

@@ -45,11 +45,14 @@ pub enum ControlToRelay {
     /// That of the relay's site, if `RelayReport::evacuation_message_version` is lower.
     #[prost(message, tag = "203")]
     EvacuationMessage(crate::evacuation::EvacuationMessage),
+    /// The answer to `RelayToControl::FetchDuties`.
+    #[prost(message, tag = "440")]
+    Duties(crate::trunk::DutyRecords),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14, 22, 45, 204, 201, 203")]
+    #[prost(oneof = "ControlToRelay", tags = "1, 2, 3, 4, 5, 6, 14, 22, 45, 204, 201, 203, 440")]
     message: Option<ControlToRelay>,
 }
 

@@ -49,11 +49,17 @@ pub enum RelayToControl {
     /// All of this relay's entries after connecting, and then the changed ones.
     #[prost(message, tag = "201")]
     RollCall(crate::evacuation::RollCall),
+    /// Sent after connecting, by a relay that has recently started.
+    #[prost(message, tag = "440")]
+    FetchDuties(()),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
 struct Envelope {
-    #[prost(oneof = "RelayToControl", tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30, 31, 45, 204, 201")]
+    #[prost(
+        oneof = "RelayToControl",
+        tags = "1, 2, 3, 4, 5, 6, 7, 20, 22, 30, 31, 45, 204, 201, 440"
+    )]
     message: Option<RelayToControl>,
 }
 

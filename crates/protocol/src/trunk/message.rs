@@ -145,6 +145,20 @@ pub struct Presence {
     /// False from a relay of release 0.2.1, which passes on no `duties`.
     #[prost(bool, tag = "12")]
     pub has_duties: bool,
+    /// Of those in `headsets` that have stated one, in ascending order.
+    #[prost(message, repeated, tag = "440")]
+    pub talk_channels: Vec<TalkChannel>,
+}
+
+/// One headset's `DeviceDetails::talk_channel`.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct TalkChannel {
+    #[prost(uint32, tag = "1")]
+    pub user: u32,
+    #[prost(uint32, tag = "2")]
+    pub device_tag: u32,
+    #[prost(uint32, tag = "3")]
+    pub channel: u32,
 }
 
 /// A relay's register for one headset of one user.
@@ -168,6 +182,12 @@ pub struct DutyRecord {
     /// `silence_s` is from a disk, and lacks the time since that write.
     #[prost(bool, tag = "7")]
     pub is_restored: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct DutyRecords {
+    #[prost(message, repeated, tag = "1")]
+    pub records: Vec<DutyRecord>,
 }
 
 impl Presence {

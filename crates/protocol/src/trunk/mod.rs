@@ -12,6 +12,7 @@ pub use detour::{ENCAPSULATION_SIZE, EncapsulatedDatagram, Routing, encapsulate_
 pub use feedback::Feedback;
 pub use heartbeat::Heartbeat;
 pub use message::{
-    AlertRecipients, Availability, DutyRecord, Hello, Presence, TRUNK_VERSION, TrunkMessage,
+    AlertRecipients, Availability, DutyRecord, DutyRecords, Hello, Presence, TRUNK_VERSION,
+    TalkChannel, TrunkMessage,
 };
 pub use tunnel::{TunnelBody, TunnelMessage, TunnelSetup};

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use quayvox_protocol::access::{Duty, RelayMessage, get_device_tag};
+use quayvox_protocol::access::{Duty, LOST_CONTACT_LIFETIME, RelayMessage, get_device_tag};
+use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
@@ -26,6 +27,8 @@ pub(super) struct Duties {
     sweep_at: LocalTime,
     prune_at: LocalTime,
     write_at: LocalTime,
+    /// Until then, a control node may know of a loss that precedes this relay's start.
+    fetches_until: LocalTime,
 }
 
 /// What has passed between one session and the table.
@@ -44,7 +47,8 @@ pub(super) struct SessionDuty {
 
 impl Duties {
     pub fn load(now: LocalTime, entries: &Entries) -> Self {
-        Self { table: DutyTable::load(now, entries), ..Self::default() }
+        let (table, fetches_until) = (DutyTable::load(now, entries), now + LOST_CONTACT_LIFETIME);
+        Self { table, fetches_until, ..Self::default() }
     }
 }
 
@@ -56,8 +60,9 @@ impl Coordinator {
     }
 
     /// Merges the statements of the sessions of `user`. A headset gets its register in return if
-    /// that confirms a power-off, or is ahead, as after the loss of the headset's stored state.
+    /// that confirms a power-off or is ahead, or if it is in a lift with no stored run.
     pub(super) fn exchange_duties(&mut self, now: LocalTime, user: UserId) {
+        let is_in_lift = self.is_in_lift(user);
         for connection in Vec::from_iter(self.sessions.iter_connections(user)) {
             let key = self.find_session_key(connection).filter(|key| key.0 == user);
             let session = self.sessions.by_connection.get_mut(&connection);
@@ -79,11 +84,12 @@ impl Coordinator {
                 *is_unlocking =
                     has_holder && stated.is_off && previous.is_some_and(|old| old.1 == stated);
             }
-            *is_unlocking &= !details.is_locked;
+            *is_unlocking &= !(details.is_locked || details.is_powering_off);
             let next_run = Duty { run: stated.run.saturating_add(1), is_off: false };
             let duty = if *is_unlocking { next_run } else { stated };
             let merged = self.duties.table.get_duty(key).unwrap_or_default().max(duty);
-            if (merged > duty || merged.is_off) && session.duty.sent.replace(merged) != Some(merged)
+            if (merged > duty || merged.is_off || stated.run == 0 && is_in_lift)
+                && session.duty.sent.replace(merged) != Some(merged)
             {
                 self.send_to_headset(connection, RelayMessage::Duty(merged));
             }
@@ -159,6 +165,22 @@ impl Coordinator {
             self.send_to_peer(node, TrunkMessage::Presence(reply));
         }
         self.adopt_loss_ages(now, presence);
+    }
+
+    /// The relays of this site may all have lost their disks.
+    pub(super) fn fetch_duties(&mut self, now: LocalTime, connection: ConnectionId) {
+        if now < self.duties.fetches_until {
+            self.outbox.send_message(connection, RelayToControl::FetchDuties(()).into_bytes());
+        }
+    }
+
+    /// Of an equal duty, a relay knows the time and the replacement better than a control node.
+    pub(super) fn adopt_control_duties(&mut self, now: LocalTime, records: &[DutyRecord]) {
+        for record in records {
+            if self.duties.table.get_duty(get_record_key(record)) < Some(record.duty) {
+                self.merge_duty(now, record, Origin { is_on_site: true, is_live: false }, false);
+            }
+        }
     }
 
     /// The ages name no headset, so they count for users who have one.
@@ -239,8 +261,11 @@ impl Coordinator {
     fn correct_duties(&mut self, now: LocalTime) {
         for connection in self.sessions.collect_connections() {
             if let Some((user, stated)) = self.sessions.by_connection[&connection].duty.merged
-                && self.find_session_key(connection).and_then(|key| self.duties.table.get_duty(key))
+                && (self
+                    .find_session_key(connection)
+                    .and_then(|key| self.duties.table.get_duty(key))
                     > Some(stated)
+                    || stated.run == 0 && self.is_in_lift(user))
             {
                 self.exchange_duties(now, user);
             }

@@ -5,14 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use prost::Message;
-use quayvox_protocol::access::{Duty, Recency};
+use quayvox_protocol::access::{Duty, LOST_CONTACT_LIFETIME, Recency};
 use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::trunk::DutyRecord;
+use quayvox_protocol::trunk::{DutyRecord, DutyRecords};
 use quayvox_routing::UserId;
 
-/// After this long without contact, a user more likely has ended the shift without a power-off.
-const LOST_CONTACT_LIFETIME: Duration = Duration::from_secs(300);
 /// A headset replaces its user's lost one once it has been in use for this long.
 const REPLACEMENT_TIME: Duration = Duration::from_secs(15);
 /// Followed by the big-endian index of a shard.
@@ -44,12 +42,6 @@ struct Register {
     is_restored: bool,
 }
 
-#[derive(Message)]
-struct Shard {
-    #[prost(message, repeated, tag = "1")]
-    records: Vec<DutyRecord>,
-}
-
 #[derive(Default)]
 pub(super) struct DutyTable {
     registers: BTreeMap<HeadsetKey, Register>,
@@ -72,7 +64,7 @@ impl DutyTable {
         let mut table = Self::default();
         let shards = entries.range(KEY_PREFIX.to_vec()..);
         for (_, encoded) in shards.take_while(|(key, _)| key.starts_with(KEY_PREFIX)) {
-            match Shard::decode(&**encoded) {
+            match DutyRecords::decode(&**encoded) {
                 Ok(shard) => shard.records.iter().for_each(|record| {
                     let record = DutyRecord { is_restored: true, ..*record };
                     table.merge_record(now, &record, Origin { is_on_site: true, is_live: false });
@@ -91,7 +83,7 @@ impl DutyTable {
                 .take_while(|((user, _), _)| user.0 / USERS_PER_SHARD == index)
                 .filter(|(_, register)| register.is_on_site);
             let records = registers.map(|(key, register)| register.build_record(now, *key));
-            let shard = Shard { records: records.collect() };
+            let shard = DutyRecords { records: records.collect() };
             ([KEY_PREFIX, &index.to_be_bytes()].concat(), shard.encode_to_vec())
         })
     }

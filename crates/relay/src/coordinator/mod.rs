@@ -17,6 +17,7 @@ mod channels;
 mod controls;
 mod dialer;
 mod discarded_routes;
+mod disputed_losses;
 mod dormant;
 mod duties;
 mod duty_table;
@@ -235,6 +236,7 @@ impl Coordinator {
             self.invalidate_presence(now);
         }
         self.maintain_duties(now);
+        self.monitor_disputing_peers(now);
         self.maintain_controls(now);
         self.renew_subscriptions(now);
         self.update_readiness(now);
@@ -354,6 +356,7 @@ impl MessageEndpoint for Coordinator {
                     self.send_complete_report(now, connection);
                     self.send_evacuations_to_control(connection);
                     self.send_timed_out_sessions(connection);
+                    self.fetch_duties(now, connection);
                 }
             }
             TransportEvent::Connected { connection, peer, address, keys, is_initiator } => {

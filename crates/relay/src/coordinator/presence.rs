@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayvox_protocol::access::{ListedHeadset, MemberHeadset, Recency, get_device_tag};
+use quayvox_protocol::datagram::MAX_SUPERVISED_HEADSETS;
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::trunk::{Availability, Presence, TrunkMessage};
-use quayvox_routing::{NodeId, SiteId, Snapshot, User, UserId};
+use quayvox_protocol::trunk::{Availability, Presence, TalkChannel, TrunkMessage};
+use quayvox_routing::{Channel, ChannelId, NodeId, SiteId, Snapshot, User, UserId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -22,15 +23,23 @@ use super::timers::Timer;
 
 const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The users of a relay of this site stay present for this long after its last datagram.
-const PAUSE_TIMEOUT: Duration = Duration::from_millis(700);
+pub(super) const PAUSE_TIMEOUT: Duration = Duration::from_millis(700);
 const MESH_BATCH_DELAY: Duration = Duration::from_millis(2);
 const SITE_BATCH_DELAY: Duration = Duration::from_millis(100);
 /// Until its presence arrives, other sites send no speech for a user who is away from the home site.
 const VISITOR_BATCH_DELAY: Duration = Duration::from_millis(15);
 const SITE_BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(6);
 
-/// The device tag and the availability of each of a user's headsets that can hear.
-type HearingHeadsets = SmallVec<[(u8, Availability); 4]>;
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct HearingHeadset {
+    device_tag: u8,
+    availability: Availability,
+    /// See `DeviceDetails::talk_channel`.
+    talk_channel: Option<ChannelId>,
+}
+
+/// Those of one user.
+type HearingHeadsets = SmallVec<[HearingHeadset; 2]>;
 
 pub(super) struct Attachment {
     /// A relay of this site, or the ingress that represents a remote site.
@@ -76,18 +85,27 @@ fn build_presence(
     let states = users.iter().map(|(user, state)| (*user, state.as_ref().map(|state| state.0)));
     let mut presence = Presence::new(is_complete, states);
     for (user, state) in users {
-        for &(tag, availability) in state.iter().flat_map(|(_, headsets)| headsets) {
-            let list = match availability {
+        for headset in state.iter().flat_map(|(_, headsets)| headsets) {
+            let (user, device_tag) = (user.0, headset.device_tag.into());
+            let list = match headset.availability {
                 Availability::Reachable => &mut presence.headsets,
                 _ => &mut presence.listen_only_headsets,
             };
-            list.push(MemberHeadset { user: user.0, device_tag: tag.into() });
+            list.push(MemberHeadset { user, device_tag });
+            let channel = headset.talk_channel.map(|id| id.0);
+            presence.talk_channels.extend(channel.map(|channel| TalkChannel {
+                user,
+                device_tag,
+                channel,
+            }));
         }
     }
     presence
 }
 
 fn collect_headsets(presence: &Presence, user: UserId) -> HearingHeadsets {
+    let start = presence.talk_channels.partition_point(|entry| entry.user < user.0);
+    let channels = presence.talk_channels[start..].iter().take_while(|entry| entry.user == user.0);
     let mut headsets = HearingHeadsets::new();
     for (list, availability) in [
         (&presence.headsets, Availability::Reachable),
@@ -95,7 +113,16 @@ fn collect_headsets(presence: &Presence, user: UserId) -> HearingHeadsets {
     ] {
         let start = list.partition_point(|headset| headset.user < user.0);
         let own = list[start..].iter().take_while(|headset| headset.user == user.0);
-        headsets.extend(own.map(|headset| (headset.device_tag as u8, availability)));
+        headsets.extend(own.map(|headset| {
+            HearingHeadset {
+                device_tag: headset.device_tag as u8,
+                availability,
+                talk_channel: (channels
+                    .clone()
+                    .find(|entry| entry.device_tag == headset.device_tag))
+                .map(|entry| ChannelId(entry.channel)),
+            }
+        }));
     }
     headsets
 }
@@ -117,6 +144,8 @@ pub(super) struct PresenceTable {
     pub starting_trunks: BTreeMap<NodeId, LocalTime>,
     /// The relays of this site that may only have paused, and when their users become unreachable.
     paused_peers: BTreeMap<NodeId, LocalTime>,
+    /// The users whom one relay has just lost. Until each time, a paused relay does not keep them present.
+    pub disputed_users: BTreeMap<UserId, LocalTime>,
     has_had_session: bool,
     /// From the first session until this time, reports wait for the presence of other sites.
     pub start_deadline: Option<LocalTime>,
@@ -156,7 +185,7 @@ impl PresenceTable {
     /// Returns those of the headsets of `user` that hear through `node`.
     fn collect_device_tags(&self, user: UserId, node: NodeId) -> SmallVec<[u8; 4]> {
         let attachments = self.get_attachments(user).iter().filter(|entry| entry.node == node);
-        attachments.flat_map(|entry| &entry.headsets).map(|(tag, _)| *tag).collect()
+        attachments.flat_map(|entry| &entry.headsets).map(|headset| headset.device_tag).collect()
     }
 
     /// `state` is `None` if `user` is not attached to `node`.
@@ -195,7 +224,12 @@ impl Coordinator {
             };
             availability = availability.max(Some(state));
             if let Some(record) = record.filter(|_| state.can_hear()) {
-                headsets.push((get_device_tag(record, (session.subject, session.headset)), state));
+                headsets.push(HearingHeadset {
+                    device_tag: get_device_tag(record, (session.subject, session.headset)),
+                    availability: state,
+                    talk_channel: (session.device_details)
+                        .and_then(|details| details.talk_channel.map(ChannelId)),
+                });
             }
         }
         self.activate_spare(now);
@@ -271,7 +305,7 @@ impl Coordinator {
         let previous = self.presence.collect_device_tags(user, node);
         let (device_tags, is_off) = match headsets {
             Some(headsets) => {
-                let tags = headsets.iter().map(|(tag, _)| *tag);
+                let tags = headsets.iter().map(|headset| headset.device_tag);
                 (tags.filter(|tag| !previous.contains(tag)).collect(), false)
             }
             None if self.is_in_lift(user) => return,
@@ -304,12 +338,17 @@ impl Coordinator {
         state: Option<(Availability, HearingHeadsets)>,
         is_on_site: bool,
     ) {
-        for (device_tag, _) in state.iter().flat_map(|(_, headsets)| headsets) {
-            self.sessions.timed_out.remove(&(user, *device_tag));
-        }
-        let previous_tags = self.presence.collect_device_tags(user, node);
+        let (previous_tags, is_attached) =
+            (self.presence.collect_device_tags(user, node), state.is_some());
         self.presence.set_attachment(user, node, state);
-        for tag in previous_tags.into_iter().chain(self.presence.collect_device_tags(user, node)) {
+        let tags = self.presence.collect_device_tags(user, node);
+        for tag in &tags {
+            self.sessions.timed_out.remove(&(user, *tag));
+        }
+        if is_attached && previous_tags.iter().any(|tag| !tags.contains(tag)) {
+            self.record_loss(now, user);
+        }
+        for tag in previous_tags.into_iter().chain(tags) {
             self.duties.table.record_contact(now, (user, tag));
         }
         if is_on_site {
@@ -420,18 +459,26 @@ impl Coordinator {
     /// counts as that one.
     pub(super) fn get_headset_availability(&self, (user, device_tag): HeadsetKey) -> Availability {
         let states = self.iter_attachments(user, None).filter_map(|(attachment, availability)| {
-            let own = attachment.headsets.iter().filter(|(tag, _)| *tag == device_tag);
-            let named = own.map(|(_, availability)| *availability).max();
+            let own = attachment.headsets.iter().filter(|headset| headset.device_tag == device_tag);
+            let named = own.map(|headset| headset.availability).max();
             if availability.can_hear() { named } else { Some(availability) }
         });
         states.max().unwrap_or_default()
     }
 
-    /// Appends the state of each enrolled headset of `user` to `headsets`.
+    /// Returns whether a relay that hears the headset knows that it would not speak on `channel`.
+    fn has_other_channel(&self, (user, device_tag): HeadsetKey, channel: ChannelId) -> bool {
+        let hearing = self.iter_attachments(user, None).filter(|(_, state)| state.can_hear());
+        hearing.flat_map(|(attachment, _)| &attachment.headsets).any(|headset| {
+            headset.device_tag == device_tag && headset.talk_channel.is_some_and(|id| id != channel)
+        })
+    }
+
+    /// Appends the state of each enrolled headset of `user`, a member of `lift`, to `headsets`.
     pub(super) fn list_headsets(
         &self,
         now: LocalTime,
-        snapshot: &Snapshot,
+        (snapshot, lift): (&Snapshot, &Channel),
         user: &User,
         headsets: &mut Vec<ListedHeadset>,
     ) {
@@ -449,6 +496,9 @@ impl Coordinator {
                 availability: availability.into(),
                 duty,
                 recency: recency.into(),
+                has_other_channel: lift.listeners.len() > MAX_SUPERVISED_HEADSETS
+                    && self.has_other_channel(key, lift.id)
+                    && lift.get_speak_right(user.id).is_some(),
             }
         }));
     }
@@ -464,7 +514,9 @@ impl Coordinator {
                 return Some((attachment, attachment.availability));
             }
             let peer = self.peers.by_node.get(&attachment.node)?;
-            let is_up = peer.state.is_up || self.presence.is_paused(attachment.node);
+            let is_up = peer.state.is_up
+                || self.presence.is_paused(attachment.node)
+                    && !self.presence.disputed_users.contains_key(&user);
             (scope.is_none_or(|scope| scope == Scope::Remote && peer.scope == Some(Scope::Mesh)))
                 .then_some((attachment, attachment.get_availability(is_up)))
         })

@@ -31,6 +31,7 @@ struct Summary {
     is_behind: bool,
     has_newer_lineage: bool,
     is_over_limit: bool,
+    replaces_primary: bool,
     /// `ChannelReports::site_serial`.
     site_serial: u64,
     /// On a safety-critical channel, with `MemberLog::get_serial`.
@@ -70,8 +71,10 @@ fn encode_report(mut report: Reachability, list: Option<MemberList>, is_flat: bo
 }
 
 /// A headset without `accepts_member_list` relies on its standby's reports after a failover.
-fn needs_reports(session: &AttachedSession) -> bool {
-    session.state.is_primary || !session.accepts_member_list
+fn needs_reports(session: &AttachedSession, summary: Option<Summary>) -> bool {
+    session.state.is_primary
+        || !session.accepts_member_list
+        || summary.is_some_and(|summary| summary.replaces_primary)
 }
 
 impl Recipient {
@@ -79,7 +82,7 @@ impl Recipient {
     fn has_message(&self, session: &AttachedSession) -> bool {
         self.current != self.sent
             && session.state.is_reachable
-            && (needs_reports(session) || self.sent.is_some())
+            && (needs_reports(session, self.current) || self.sent.is_some())
     }
 }
 
@@ -107,7 +110,7 @@ impl ChannelReports {
     ) -> Option<Bytes> {
         let summary = recipient.current.filter(|_| recipient.has_message(session))?;
         let report = Reachability { channel: channel.0, ..Reachability::default() };
-        if !needs_reports(session) {
+        if !needs_reports(session, Some(summary)) {
             recipient.sent = None;
             return Some(encode_report(Reachability { is_withdrawn: true, ..report }, None, false));
         }
@@ -119,6 +122,7 @@ impl ChannelReports {
             let mut report = Reachability {
                 has_listeners: summary.has_listeners,
                 is_behind: summary.is_behind,
+                replaces_primary: summary.replaces_primary,
                 is_partitioned: !self.partitioned_sites.is_empty() || summary.has_newer_lineage,
                 partitioned_sites: self.partitioned_sites.clone(),
                 unknown_sites: self.unknown_sites.clone(),
@@ -161,7 +165,7 @@ impl Coordinator {
             reports.members.update_members(
                 lift,
                 |user| snapshot.users.get(&user).map(|user| &**user),
-                |user, headsets| self.list_headsets(now, snapshot, user, headsets),
+                |user, headsets| self.list_headsets(now, (snapshot, lift), user, headsets),
                 oldest_serials,
             );
         }
@@ -195,6 +199,8 @@ impl Coordinator {
             self.presence.start_deadline.is_some() && !reports.unknown_sites.is_empty();
         let alert_senders = id.get_alert_sender().map(|id| [id, snapshot.get_acting_user(id)]);
         let is_over_limit = lift.is_some() && reports.members.is_over_limit();
+        let may_have_lost_report =
+            is_over_limit && lift.is_some_and(|lift| self.has_failure_during_loss(now, lift));
         for (connection, recipient) in &mut listeners {
             let session = &self.sessions.by_connection[connection];
             let has_newer_lineage = has_newer_lineage(session, snapshot);
@@ -217,6 +223,7 @@ impl Coordinator {
                 is_behind: lift.is_some() && session.requested_rights > Some(snapshot.revision),
                 has_newer_lineage,
                 is_over_limit,
+                replaces_primary: may_have_lost_report && !session.state.is_primary,
                 site_serial: reports.site_serial,
                 members: extent.map(|extent| (extent, reports.members.get_serial(extent))),
             };

@@ -182,6 +182,7 @@ impl Coordinator {
             ControlToRelay::EvacuationMessage(message) => {
                 self.store_evacuation_message(now, message)
             }
+            ControlToRelay::Duties(duties) => self.adopt_control_duties(now, &duties.records),
             ControlToRelay::Reply(reply) => {
                 super::headset_requests::forward_reply(reply, &self.sessions, &mut self.outbox)
             }

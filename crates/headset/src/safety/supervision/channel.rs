@@ -354,14 +354,7 @@ impl SupervisedChannel {
         mut report_change: impl FnMut(UserId, MemberChange),
     ) {
         // A member who is only presumed to speak silences the alarm, but does not end it.
-        let is_over_limit = self.is_over_limit();
-        let has_successor = self.members.values().any(|(member, alarm)| {
-            let is_confirmed = member.selection.is_some_and(|selection| {
-                (selection.role, selection.run) == (MemberRole::Speaker, member.duty.run)
-            });
-            alarm.assessment.is_some_and(|state| state.is_working_speaker())
-                && (is_confirmed || is_over_limit)
-        });
+        let has_successor = self.members.values().any(|(_, alarm)| alarm.is_successor);
         self.departures.retain(|&user, departure| {
             // One change may replace a speaker, whose successor is listed slightly later.
             let decided_at = departure.at + CHANGE_DELAY;

@@ -9,6 +9,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::trunk::Availability;
 use quayvox_routing::{Route, UserId};
 
+use super::bursts::IN_USE_DURATION;
 use super::contact::Contact;
 use super::frame_window::precedes_frame;
 
@@ -56,6 +57,16 @@ impl Member {
 
     pub fn get_availability(&self) -> Availability {
         self.listing.map_or(Availability::Unreachable, |listing| listing.availability())
+    }
+
+    /// A headset with a device fault counts as a speaker, as a lost one does.
+    pub fn has_other_channel(&self) -> bool {
+        self.get_availability() == Availability::Reachable
+            && self.listing.is_some_and(|listing| listing.has_other_channel)
+    }
+
+    pub fn has_spoken_lately(&self, now: LocalTime) -> bool {
+        self.played.is_some_and(|(_, played_at)| now - played_at < IN_USE_DURATION)
     }
 
     pub fn is_replaced(&self) -> bool {

@@ -1,12 +1,17 @@
 //! The little that the member alarm must remember: since when a headset is expected, and what the
 //! wearer has acknowledged.
 
+use std::time::Duration;
+
 use quayvox_protocol::datagram::MemberRole;
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::UserId;
 
 use super::member::{Member, Selection};
 use super::rule::{Assessment, Cause, Evidence, Observer, Role};
+
+/// Over the headset limit, a new speaker who has another talk channel is listed so within this time.
+const SELECTION_LISTING_DELAY: Duration = Duration::from_secs(2);
 
 /// It covers one run of the member's headset, until the path works again.
 #[derive(Clone, Copy, PartialEq)]
@@ -22,6 +27,12 @@ pub(super) struct MemberAlarm {
     pub assessment: Option<Assessment>,
     /// `Member::selection` at that time.
     selection: Option<Selection>,
+    /// Since when `Assessment::is_working_speaker` has held.
+    working_since: Option<LocalTime>,
+    /// See `PlannedEnd::was_presumed`.
+    is_presumed: bool,
+    /// It is a working speaker, and has said so or, over the headset limit, has had time to deny it.
+    pub is_successor: bool,
     pub acknowledgement: Option<Acknowledgement>,
     pub is_sounding: bool,
     /// It has sounded, and neither the path nor the wearer has ended it.
@@ -34,7 +45,7 @@ pub(super) struct MemberAlarm {
 /// A member's planned end: of its duty, or only as a speaker.
 pub(super) struct PlannedEnd {
     pub was_speaker: bool,
-    /// It was a speaker only by its speak right: records were due, and none had said so.
+    /// It was a speaker only by its speak right: it had not spoken lately, and its selection was still due.
     pub was_presumed: bool,
     pub was_lost: bool,
 }
@@ -64,7 +75,8 @@ impl MemberAlarm {
         self.expected_since = assessment.map(|_| expected_since);
         let previous = std::mem::replace(&mut self.assessment, assessment);
         let previous_selection = std::mem::replace(&mut self.selection, member.selection);
-        let was_acknowledged = self.acknowledgement.is_some();
+        let (was_acknowledged, was_presumed) = (self.acknowledgement.is_some(), self.is_presumed);
+        self.assess_selection(observer, member);
         match (assessment.map(|assessment| assessment.evidence), &mut self.acknowledgement) {
             (Some(Evidence::Fresh(_)), _) => {
                 (self.acknowledgement, self.is_unanswered) = (None, false)
@@ -92,11 +104,23 @@ impl MemberAlarm {
                     && has_stopped_speaking
             }
         };
-        let was_presumed = observer.echoes_since.is_some()
-            && previous_selection.is_none_or(|selection| {
+        has_ended.then_some(PlannedEnd { was_speaker, was_presumed, was_lost: self.is_sounding })
+    }
+
+    fn assess_selection(&mut self, observer: &Observer, member: &Member) {
+        let now = observer.now;
+        let is_working = self.assessment.is_some_and(Assessment::is_working_speaker);
+        self.working_since = is_working.then(|| self.working_since.unwrap_or(now));
+        let is_listing_current = observer.echoes_since.is_none()
+            && self.working_since.is_none_or(|time| now - time >= SELECTION_LISTING_DELAY);
+        let has_said_so = member.selection.is_some_and(|selection| {
+            (selection.role, selection.run) == (MemberRole::Speaker, member.duty.run)
+        });
+        self.is_successor = is_working && (has_said_so || is_listing_current);
+        self.is_presumed = !(is_listing_current || member.has_spoken_lately(now))
+            && member.selection.is_none_or(|selection| {
                 selection.role == MemberRole::Listener && !selection.is_diverted
             });
-        has_ended.then_some(PlannedEnd { was_speaker, was_presumed, was_lost: self.is_sounding })
     }
 
     /// `start` is `Observer::get_supervision_start`. Returns when the evidence runs out, unless the

@@ -35,6 +35,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RECOVERY_TIME: Duration = Duration::from_millis(1200);
 /// Detecting a device fault has used part of the alarm's deadline, so its record is repeated.
 const FAULT_REPEAT_DURATION: Duration = Duration::from_millis(700);
+/// Each statement reaches the whole lift, and a user may step through several channels.
+const STATEMENT_DELAY: Duration = Duration::from_millis(200);
 /// Each answered ping has put one more copy of the departure on the trunks.
 const POWER_OFF_PONG_COUNT: u32 = 3;
 const POWER_OFF_TIMEOUT: Duration = Duration::from_secs(1);
@@ -93,6 +95,8 @@ pub(crate) struct Supervision {
     /// A member is waiting for this headset's next record.
     is_ping_urgent: bool,
     repeats_fault_until: LocalTime,
+    /// The first `choose_stated_channel` after this time returns the new talk channel.
+    statement_at: Option<LocalTime>,
     poll_at: Option<LocalTime>,
     alarm_at: Option<LocalTime>,
 }
@@ -147,6 +151,28 @@ impl Supervision {
             let (listeners, revision) = (channel.collect_listeners(), previous_view.revision);
             self.bursts.leave_channel(now, id, &FormerAudience { listeners, revision }, view);
         }
+    }
+
+    /// Returns the next `DeviceDetails::talk_channel`; `talk_channel` is `LocalState::talk_channel`.
+    /// The end of a speak right changes nothing, so that no member takes it for the user's choice.
+    pub fn choose_stated_channel(
+        &mut self,
+        now: LocalTime,
+        stated: Option<ChannelId>,
+        talk_channel: Option<ChannelId>,
+    ) -> Option<ChannelId> {
+        let Some(view) = self.view.as_ref().filter(|_| self.power_off.is_none()) else {
+            return stated;
+        };
+        let is_outdated = self.channels.iter().any(|(&id, channel)| {
+            !channel.sends_records()
+                && view.get_talk_route(id).is_some()
+                && stated.is_none_or(|stated| stated == id) != (talk_channel == Some(id))
+        });
+        let delay = if stated.is_some() { STATEMENT_DELAY } else { Duration::ZERO };
+        self.statement_at = is_outdated.then(|| self.statement_at.unwrap_or(now + delay));
+        let is_due = self.statement_at.take_if(|time| *time <= now).is_some();
+        if is_due { Some(talk_channel.unwrap_or(ChannelId(0))) } else { stated }
     }
 
     /// Takes the primary relay's current report for one channel.

@@ -106,7 +106,8 @@ impl Observer<'_> {
         (is_on_duty && user != self.view.user.id).then(|| Assessment { role, evidence: evidence() })
     }
 
-    /// Whoever has a speak right is a speaker, unless this run has said otherwise under that right.
+    /// Whoever has a speak right is a speaker, unless this run has said otherwise under that right,
+    /// or its relay says so over the headset limit.
     /// A browser is one only once it has said so, which therefore holds in its later runs too.
     fn find_role(&self, user: UserId, member: &Member) -> Role {
         let selection = member.selection.filter(|selection| {
@@ -118,6 +119,12 @@ impl Observer<'_> {
             Some((_, true)) => Role::InCall,
             Some((MemberRole::Speaker, _)) => Role::Speaker,
             Some((MemberRole::OtherChannelSelected | MemberRole::Listener, _)) => Role::Elsewhere,
+            None if self.may_speak(user)
+                && self.echoes_since.is_none()
+                && member.has_other_channel() =>
+            {
+                Role::Elsewhere
+            }
             None if self.may_speak(user) && (!member.is_browser || self.echoes_since.is_none()) => {
                 Role::Speaker
             }

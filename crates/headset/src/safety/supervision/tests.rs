@@ -52,6 +52,7 @@ fn build_report(snapshot: &Snapshot, get_duty: impl Fn(UserId) -> Duty) -> Reach
             availability: Availability::Reachable.into(),
             duty: Some(get_duty(*user)),
             recency: Recency::Recent.into(),
+            has_other_channel: false,
         }],
         ..ListedMember::default()
     });

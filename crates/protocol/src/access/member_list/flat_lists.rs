@@ -50,6 +50,7 @@ impl Reachability {
                 device_tag,
                 availability: availability.into(),
                 duty: None,
+                has_other_channel: false,
                 recency: match is_lost || availability > Availability::Unreachable {
                     true => Recency::Recent.into(),
                     false => Recency::Expired.into(),

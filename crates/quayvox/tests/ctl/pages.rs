@@ -134,10 +134,10 @@ fn only_an_admin_allows_pages_on_a_safety_critical_channel() {
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
 fn only_a_guest_gets_a_name_with_the_guests_suffix() {
     let output = start_port().run_ctl(&["user", "add", "Ben (guest)"]);
-    assert!(!output.status.success(), "known issue: a person has the name \"Ben (guest)\"");
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains("marks a guest"), "{output:?}");
 }
 
 #[test]

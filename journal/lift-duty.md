@@ -83,7 +83,19 @@ No record says which channel a holder of the speak right has selected, so each c
 | **Presence carries each headset's talk channel, and the list one flag** | Kept. Only a holder of the right who would speak elsewhere states anything, and the flag waits for the 1 s slot |
 
 The flag lives in presence, not in the register, so it ends with the contact: a lost member counts as a speaker, as before. A new speaker is listed before it has stated
-anything, so it silences the alarm at once, but ends it only after 2 s. The first version lacked that, and a relief on another channel ended the alarm for good.
+anything, so it silences the alarm at once, but ends it only after 2 s. Without that, a relief on another channel would end the alarm for good.
+
+The flag has a cost, because the simulator's talkers select a channel for each burst. On-time share in the simulator:
+
+| Scenario | Seeds | Before | After |
+| --- | --- | --- | --- |
+| `critical-120` | 12 | 99.998 | 99.997 |
+| The same, all may speak | 12 | 99.996 | 99.996 |
+| The same, 40 per access point | 12 | 99.977, worst 99.93 | 99.969, worst 99.87 |
+| 60 headsets for 8 s, with 4 or with 60 speakers | 600 | 99.995; 1 under 99.9 | 99.994; 5 under 99.9 |
+
+We guessed that the statement collided with a burst's first frames, and delayed it by 200 ms. That changed nothing in the last row (again 5 of 600), so the cause of those seeds is unknown.
+The delay stays because it merges the steps of a channel knob.
 
 ## A relay that stops during a loss
 
@@ -96,7 +108,7 @@ The slots were blamed for an alarm of 2.2 s. A sweep of the stop's time, on 36 h
 | An idle headset notices its primary's stop after up to 0.9 s, and takes reports only from it | The standby sends its own, marked as a substitute |
 
 With the first two, the worst alarm took 2.35 s; with all three, 1.81 s, at another site (27 combinations of time, relay and speech). Nothing is added on Wi-Fi unless a relay fails within
-1.9 s of a loss. A shorter pause timeout was rejected: it fixes neither of the other delays, and brings back false alarms.
+1.9 s of a loss. If both of the member's relays stop just before their timeouts, no relay starts the monitoring, and the alarm took up to 2.7 s. A shorter pause timeout was rejected: it fixes neither of the other delays, and brings back false alarms.
 
 ## Lost state
 

@@ -186,6 +186,8 @@ export function createIncidentPage(signal) {
     createNameField("Or person", "user", () => store.users.values()),
   ];
   const inputs = nameFields.flatMap((field) => [...field.querySelectorAll("input")]);
+  // A channel that is filled in without an input event must suffice.
+  inputs[1].required = false;
   inputs.forEach((input, index) =>
     input.addEventListener("input", () => {
       input.required = true;

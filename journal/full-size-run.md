@@ -81,4 +81,4 @@ All three runs were invalid, with 3% of timers late. We guessed that the relays 
 | 4 | 23, with servers on all 32; 26, all shared | 59; 51 | 22; 22 | 2.27; 2.22 |
 
 The guess was wrong: the machine is full, and more workers only send more. Two of the runs with four workers reported violations (55 and 5), whose kind we did not print.
-A run with six workers did not repeat them. With the shared socket, the default had 87% in one run. Twelve machines were no better (76%), because the tunnel then carries two thirds of the all-call, and was 18% late.
+A run with six workers did not repeat them, and nor did twelve starved runs of 4,000 and 5,600 headsets on 4 and 8 vCPUs (0.3% to 58% on time in those that we read). The tone detector is known to report audio falsely when most speech is lost, which may explain them. With the shared socket, the default had 87% in one run. Twelve machines were no better (76%), because the tunnel then carries two thirds of the all-call, and was 18% late.

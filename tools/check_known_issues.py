@@ -37,6 +37,8 @@ def parse_rows(page: str) -> dict[str, list[str]]:
 def main() -> None:
     rows = parse_rows((REPOSITORY / PAGE_PATH).read_text())
     listed_tests = {name for test_names in rows.values() for name in test_names}
+    # A missed target of speed names the file of its benchmark, which CI does not run.
+    listed_tests -= set(run_git("ls-files"))
     expected_failures = list_expected_failures()
     errors = [f"{name} is not an expected failure" for name in listed_tests - expected_failures]
     errors += [

@@ -56,3 +56,13 @@ fn a_fast_link_that_gains_loss_and_jitter_is_on_time_over_the_next_15_s() {
         crate::support::run_scenario("wan-fallback", &overrides).on_time_percent.all.unwrap();
     assert!(percent >= 99.0, "{percent}% on time after the change");
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_fast_link_that_gains_loss_and_a_long_tail_of_delays_stays_on_time() {
+    let events = "events=[{at_s=0, action='set_network', link='wifi', for_s=20, loss_percent=5, \
+        late_percent=20, late_extra_ms=[2, 12]}]";
+    let report = crate::support::run_scenario("link-change", &["duration_s=20", events]);
+    let percent = report.on_time_percent.all.unwrap();
+    assert!(percent >= 99.0, "known issue: {percent}% on time after the change");
+}

@@ -35,6 +35,23 @@ fn a_cell_recovers_after_all_of_its_headsets_restart() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue:")]
+fn headsets_that_start_together_beside_an_upload_play_speech_after_1_s() {
+    let overrides = [
+        "duration_s=5",
+        "population.enrolled_users=32",
+        "population.online_users=32",
+        "channel_groups.team.channel_count=8",
+        "channel_groups.team.member_count=32",
+        "channel_groups.team.active_talkers=5",
+        "network.access_points.bulk_upload_percent=100",
+        "events=[{at_s=1, action='restart_headsets', count=32, for_s=1}]",
+    ];
+    let percent = run_scenario("cell-crews", &overrides).timeline[3].played_percent.unwrap();
+    assert!(percent >= 99.0, "known issue: {percent}% plays 1 to 2 s after the start");
+}
+
 /// Returns the mean of `measure` over seeds 1 to `seed_count`.
 fn measure_mean(
     name: &str,

@@ -83,8 +83,14 @@ Then only 96.5% of speech was on time, in the simulator too, against 99.9% in 0.
 a relay took each bundle for a roster, whose views it [spreads over 300 ms](view-delivery.md). That protects an access point from a burst, but
 a stream has no quiet time to spread into. After 125 ms of such bundles, their changes now count singly.
 
-The simulator then meets the scenario's targets. Real processes do not: 97.2% is on time, and the p99 to effect rose from 433 to 1,363 ms (one quiet run each).
-The 13 servers share about 11 hardware threads there, so CPU is the likely limit. That is not confirmed: with 14 harness threads, 99.1% is on time and the effect takes 761 ms, but the acknowledgement 2,240 ms.
+The simulator then met the scenario's targets, but real processes had 96.6 to 97.2% on time, and a p99 to effect of 1,360 to 1,540 ms. The threads' scheduler statistics showed why: the 13 servers
+saturated their 11 hardware threads, while the load test reserved 21 for 14 headset threads. It divides the cores after a warm-up that has no changes.
+
+Of the servers' CPU time, forwarders took 29%, control nodes' main threads 20%, coordinators 15%, and control nodes' application 11%. Two costs stand out, and neither is fixed: a control node
+clones and publishes its whole state after each wake-up (38% of that thread), and hashes every revision, although it signs only some (75% of application).
+
+The load test now gives servers the idle cores when a scenario has a stream of changes. With that and [mimalloc](allocator.md), a quiet run had a p99 of 259 ms to acknowledge and 187 ms to effect,
+and 99.33% on time. Before both, `--threads 14` had given 263 ms, 190 ms and 99.31% in one run, so the cores are the gain. A run from which the host withheld 105 CPU seconds had 3,141 ms, 4,751 ms and 95.2%.
 
 ## Failures
 
@@ -95,11 +101,23 @@ The 13 servers share about 11 hardware threads there, so CPU is the likely limit
 
 ## What stands in the way
 
-- The commit is linear in the change, for the version and the hash; design D removes that.
-- A checkpoint or a relay's snapshot is one write, of 200 ms at 90,000 users, and a mute's write waits for it.
-- Removals, renames and enrolments are not prepared.
-- In `limits/large-batch` on real processes, the slowest mute takes 915 ms. A safety-critical view lists all 800 offline speakers, which is 25 KB for each headset,
-  and a relay's coordinator visits every member to refresh it.
+Measured at `6c234bb9` on one machine of 32 vCPUs, in single runs unless a range is given.
+
+| Target | Measured | In the way |
+| --- | --- | --- |
+| A mute within 300 ms, in `limits/large-batch` | 321 and 352 ms, from 643 and 915 | The commit is linear in the change, for the version and the hash, and here has 150,000 users; design D removes that. The view then waits for its slot |
+| The same during a sync of 90,000 rows | 414 ms if all are new, 308 ms with 25% of each change | The same, with twice the operations. A checkpoint or a relay's snapshot is also one write, of 200 ms, which a mute's write waits for. The shares were not measured |
+| The same during a roster; that roster within 1.5 s | 136 to 287 ms; 1.23 to 1.41 s, in four | Met |
+| That sync within 3 s | 3.26 and 3.78 s beside a stream of mutes; it was 3.08 and 2.98 s unprepared, with none | The operations apply twice in turn, in the planner and in the preparation, and the commit now waits for the slowest node's preparation |
+| 99.5% on time in `limits/moves-20000` | 99.33%: 98.96% on site, 99.97% between sites | Unknown. More cores and a faster allocator left it the same, and only the shorter deadline is missed |
+| A control node's peak of 350 MB | 429 and 435 MB on the node that took the files; 322 to 359 MB on the four others | The parsed roster, its plan and the preparation coexist on that node |
+| `ten-times` adds its users in 8 s | 31 s, from 24: 15 s for three changes, and 15 s for 25,000 credentials. With 19 servers, 3.6 s | Its 125 servers share the machine, and each prepares every change. Each of the ten entries for credentials waits for the slowest, with 25 to 88% of the CPU idle. Preparation and the allocator changed together, so the cause of the rise is not isolated |
+
+The console's board met its targets with 25,000 real headsets (`console_benchmark.py large-board`): the first view took 1,725 ms, and 1,776 at most, and a mute was shown after 72 ms, and 166 at most.
+
+Freeing the previous large change's base when the next preparation starts was not measured by itself.
+
+- A preparation that edits identities is void after a concurrent edit of one, and patches and sites are not prepared.
 - With staged batches, the crowded cell of random seed 770108 collapses 9 s after the last batch, and passes without them. The cause is not known; no promise is violated.
 
 [Results](../docs/results.md#control-group) has the final figures.

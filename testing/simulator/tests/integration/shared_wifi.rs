@@ -39,7 +39,7 @@ fn a_cell_recovers_after_all_of_its_headsets_restart() {
 #[should_panic(expected = "known issue:")]
 fn headsets_that_start_together_beside_an_upload_play_speech_after_1_s() {
     let overrides = [
-        "duration_s=5",
+        "duration_s=30",
         "population.enrolled_users=32",
         "population.online_users=32",
         "channel_groups.team.channel_count=8",

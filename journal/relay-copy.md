@@ -43,6 +43,9 @@ enters a backlog, which the leader sends in empty versions of at most 32 KiB, wi
 | 90,000 badges | 1.70 MB, of which the copy is under 200 bytes; then 165 batches, and a copy of 5.4 MB |
 | One more badge | 135 bytes |
 
+On real processes, on a busy machine and so not as a benchmark, a cluster of 0.2.1 was upgraded, took 90,000 people with badges, and sent that backlog in 46 s. Its control nodes then returned to their
+disks of 0.2.1, and took changes 5 s later, with every badge and token. An earlier run, which shared its three cores with nine other clusters, had not finished that recovery after 90 s.
+
 A relay that needs a whole snapshot now also gets the copy, which is why that has a limit of 32 MiB.
 
 Until a backlog has ended, a rollback can lose its part; the header of the copy says so, and the loss is reported. The disks' own records then stay, unless they grant access.

@@ -30,7 +30,7 @@ pub use config::Config;
 pub use effect::*;
 pub use evacuations::{EvacuationRecorder, EvacuationRequest};
 pub use headset_requests::HeadsetRequests;
-pub use node::{COPY_ACTOR, Control, Job, JobResult};
+pub use node::{Control, Job, JobResult};
 pub use state::*;
 pub use status::*;
 pub use store::{create_genesis, create_genesis_from_backup, read_stored_topology};

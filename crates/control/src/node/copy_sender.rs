@@ -11,10 +11,8 @@ use quayvox_routing::Revision;
 use super::Control;
 use super::verification::build_request;
 use crate::wire::{Forward, LogCommand};
-use crate::{Command, Request, Rule, State};
+use crate::{COPY_ACTOR, Command, Request, Rule, State};
 
-/// The actor of the versions that carry the backlog.
-pub const COPY_ACTOR: &str = "relay copy";
 const BATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// A mute follows at most this many batches that a relay has not yet received.
 const MAX_UNCONFIRMED_BATCH_COUNT: usize = 4;

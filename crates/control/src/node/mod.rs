@@ -39,7 +39,6 @@ use announcer::Announcer;
 use application::Application;
 use commit_times::CommitTimes;
 use consensus::Consensus;
-pub use copy_sender::COPY_ACTOR;
 use expulsion::Expulsion;
 use jobs::Jobs;
 pub use jobs::{Job, JobResult};

@@ -85,6 +85,7 @@ pub use provisioning::{Provision, ProvisionedUser, ProvisionedUsers};
 pub use rack_tokens::Rack;
 pub use recording_right::RecordingRight;
 pub use records::*;
+pub use relay_copy::COPY_ACTOR;
 pub(crate) use replay::{RULES_VERSION, Rule};
 pub use restore::{RestoreOptions, RestorePlan, RestoredRecords};
 pub use schedules::Schedules;

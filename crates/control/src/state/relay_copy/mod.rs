@@ -31,6 +31,8 @@ const MAX_COPY_SIZE: usize = 32 << 20;
 /// In bytes, so that no single record fills the copy.
 const MAX_RECORD_SIZE: usize = MAX_COPY_SIZE / 4;
 const HEADER_ID: u64 = 0;
+/// The actor of the versions that only carry earlier edits.
+pub const COPY_ACTOR: &str = "relay copy";
 
 /// The only entry in plain text.
 #[derive(Message)]
@@ -123,11 +125,7 @@ impl RelayCopy {
         edits: Vec<Edit>,
         copy: &EncryptedCopy,
     ) -> Vec<u64> {
-        let content = edits.iter().filter(|edit| !edit.urgency.is_access());
-        let sizes = content.flat_map(|edit| &edit.record).map(Bytes::len);
-        let is_large =
-            sizes.filter(|size| *size <= MAX_RECORD_SIZE).sum::<usize>() > MAX_BATCH_SIZE;
-        let mut ids = Vec::new();
+        let (mut ids, mut deferrable_ids, mut deferrable_size) = (Vec::new(), Vec::new(), 0);
         for Edit { name, urgency, record } in edits {
             let id = cipher.compute_record_id(&name, urgency.is_access());
             self.omitted.remove(&id);
@@ -154,13 +152,17 @@ impl RelayCopy {
                 let part_id = get_part_id(id, index);
                 ids.push(part_id);
                 self.waiting.remove_entry(part_id);
-                if copy.get_value(part_id) == Some(&value) {
-                } else if is_large && !urgency.is_access() {
-                    self.backlog.insert_entry(part_id, value);
-                } else {
+                if copy.get_value(part_id) != Some(&value) {
+                    if !urgency.is_access() {
+                        deferrable_ids.push(part_id);
+                        deferrable_size += value.len();
+                    }
                     self.waiting.insert_entry(part_id, value);
                 }
             }
+        }
+        for id in deferrable_ids.into_iter().filter(|_| deferrable_size > MAX_BATCH_SIZE) {
+            self.backlog.insert_entry(id, self.waiting.remove_entry(id).unwrap_or_default());
         }
         ids
     }
@@ -242,7 +244,10 @@ impl State {
             && (takes_version || is_backlog_batch || queues.waiting.get_size() > MAX_BATCH_SIZE)
         {
             let recovery = build_recovery_update(self, request, false);
-            self.install_change(request, self.snapshot.apply_empty_change(recovery));
+            let actor = if takes_version { &request.actor } else { COPY_ACTOR }.into();
+            let (key, time_ms) = (request.key.clone(), request.time_ms);
+            let origin = Request { actor, key, time_ms, ..Request::default() };
+            self.install_change(&origin, self.snapshot.apply_empty_change(recovery));
         }
         if self.snapshot.revision != before.snapshot.revision {
             queues.write_waiting_entries(&cipher, &mut copy);

@@ -141,6 +141,7 @@ fn no_version_carries_more_than_its_own_records_and_one_batch() {
     assert!(!pair.state.relay_copy.has_backlog());
     for state in pair.adopt_into(&old) {
         assert_eq!(get_copied_tables(&state), get_copied_tables(&pair.state));
+        assert!(!state.relay_copy.has_backlog());
     }
 }
 
@@ -218,6 +219,14 @@ fn a_sign_in_takes_no_version_and_a_preview_ends_only_the_session_that_signed_ou
     pair.apply_command(Command::PutSession(session.into_revoked()));
     old.preview_credentials(Snapshot::clone(&pair.relay), Some(KEY));
     assert_eq!(["a", "b"].map(|id| old.sessions.has_ended(id, "dora", start)), [true, false]);
+}
+
+#[test]
+fn waiting_records_take_a_version_once_they_fill_a_batch() {
+    let mut pair = Pair::new(create_state());
+    let sizes = [0; 40].map(|_| pair.apply_command(Command::LogAdministration("x".repeat(1000))));
+    assert_eq!(sizes.iter().filter(|size| **size > 0).count(), 1);
+    assert_eq!(pair.state.audit.last().unwrap().actor, COPY_ACTOR);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::*;
-use crate::operation::{AddDevice, AddUser};
+use crate::operation::{AddDevice, AddUser, RemoveChannel, RemovePatch};
 use crate::records::{decode_operation, split_operations};
 use crate::snapshot::collect_changed_keys;
 pub use remainder::Remainder;
@@ -55,7 +55,7 @@ pub struct PreparedChange {
     /// The owners of the prepared operations that set a site.
     relocated_users: Vec<UserId>,
     edits_identities: bool,
-    /// An operation updates or removes a channel.
+    /// An operation updates, patches or removes a channel.
     edits_existing_channels: bool,
     /// An operation may have edited another user, or a speaker without its right.
     has_side_effects: bool,
@@ -170,17 +170,22 @@ impl PreparedChange {
         let is_identity_edit = edits_identity(operation);
         let id = match operation {
             Operation::AddChannel(_) => None,
-            Operation::UpdateChannel(_) => {
+            Operation::UpdateChannel(_) | Operation::AllowPages(_) | Operation::AddPatch(_) => {
                 self.edits_existing_channels = true;
                 None
             }
-            Operation::RemoveChannel(removal) => {
-                // Its patch would end, which edits the members of other channels.
-                let channel = result.find_channel(&removal.channel);
-                let id = channel.filter(|channel| channel.patches.is_empty())?.id;
-                // The remainder removes the channel too, and with it these members.
-                let members = base.channels.get(&id).into_iter().flat_map(|old| &old.listeners);
-                self.deferred_users.extend(members);
+            Operation::RemoveChannel(RemoveChannel { channel })
+            | Operation::RemovePatch(RemovePatch { channel, .. }) => {
+                // Either edits the audience. The remainder does so too, starting from the base's members.
+                let channel = result.find_channel(channel)?;
+                let ids = channel.patches.iter().map(|link| link.channel).chain([channel.id]);
+                let members = ids.filter_map(|id| base.channels.get(&id));
+                self.deferred_users.extend(members.flat_map(|old| &old.listeners));
+                if !channel.patches.is_empty() {
+                    for id in result.iter_audience(channel) {
+                        self.deferred_users.insert(base.users.get(&id)?.id);
+                    }
+                }
                 self.edits_existing_channels = true;
                 None
             }

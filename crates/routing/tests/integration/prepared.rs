@@ -147,14 +147,19 @@ fn a_prepared_change_of_identities_equals_an_unprepared_one() {
 
 #[test]
 fn a_prepared_change_of_channels_equals_an_unprepared_one() {
-    let channel_operations = (0..8, 0..6u32, 0..6u32).prop_map(|(kind, first, second)| {
+    let channel_operations = (0..14, 0..6u32, 0..6u32).prop_map(|(kind, first, second)| {
         let (channel, name) = (first.to_string(), second.to_string());
         match kind {
             0 => RemoveChannel { channel }.into(),
             1 => Operation::add_channel(&name),
             2 => AddChannel { name, id: Some(first), ..Default::default() }.into(),
             3..6 => UpdateChannel { channel, name: Some(name), ..Default::default() }.into(),
-            _ => UpdateChannel { channel, priority: Some(kind == 6), ..Default::default() }.into(),
+            6..8 => {
+                UpdateChannel { channel, priority: Some(kind == 6), ..Default::default() }.into()
+            }
+            8 => AllowPages { channel, allowed: true }.into(),
+            9..12 => AddPatch { channels: vec![channel, name] }.into(),
+            _ => RemovePatch { channel, companions: Vec::new() }.into(),
         }
     });
     let user_operations = prop_oneof![generate_roster_operation(), generate_identity_operation()];

@@ -378,3 +378,43 @@ fn a_restore_that_changes_no_credential_can_be_undone() {
     port.apply_command(&Change::decode(&inverse).unwrap()).unwrap();
     assert_eq!(describe_routes(&port.state.snapshot), expected);
 }
+
+#[test]
+fn a_staged_restore_has_the_result_of_an_unstaged_one() {
+    let (mut prepared_count, mut patching_count) = (0, 0);
+    for seed in 0..1500 {
+        let (mut port, rng) = (Port::new(), &mut SmallRng::seed_from_u64(seed));
+        // A change that edits a line is not prepared.
+        let mut apply_changes = |port: &mut Port, max_count| {
+            for _ in 0..rng.random_range(0..max_count) {
+                let operations = draw_operations(&port.state.snapshot, rng);
+                if !operations.iter().any(|item| matches!(item, Operation::SetLine(_))) {
+                    _ = port.apply_command(&Change { operations });
+                }
+            }
+        };
+        apply_changes(&mut port, 150);
+        let backup = port.state.clone();
+        apply_changes(&mut port, 60);
+        let command = port.state.plan_restore(&backup, REVIVING).unwrap().command;
+        let request = Request::new("restore", command.clone());
+        let [first, second] = [(); 2].map(|()| port.state.prepare_request(&request));
+        apply_changes(&mut port, 4);
+
+        let (mut expected, mut actual) = (port.state.clone(), port.state.clone());
+        let result = expected.apply_request(&request);
+        assert_eq!(actual.apply_prepared_request(&request, first), result, "seed {seed}");
+        assert!(actual == expected, "seed {seed}");
+        if second
+            .and_then(|second| port.state.commit_prepared(&request, &command, second))
+            .is_some()
+        {
+            let operations = Change::decode(&command.change).unwrap().operations;
+            let is_patching =
+                |item| matches!(item, &Operation::AddPatch(_) | &Operation::RemovePatch(_));
+            prepared_count += 1;
+            patching_count += u32::from(operations.iter().any(is_patching));
+        }
+    }
+    assert!(prepared_count > 750 && patching_count > 75, "{prepared_count}, {patching_count}");
+}

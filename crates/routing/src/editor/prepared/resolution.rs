@@ -24,7 +24,7 @@ fn is_preparable(operation: &Operation) -> bool {
     use Operation::*;
     match operation {
         Join(_) | Leave(_) | Move(_) | UpdateUser(_) | Mute(_) | Unmute(_) => true,
-        AddHeadset(_) | RevokeHeadset(_) => true,
+        AddHeadset(_) | SetHeadsetProfile(_) | RevokeHeadset(_) => true,
         _ => edits_identity(operation) || edits_channel(operation),
     }
 }
@@ -32,7 +32,15 @@ fn is_preparable(operation: &Operation) -> bool {
 /// Returns whether `operation` adds, removes or edits a channel itself.
 pub(super) fn edits_channel(operation: &Operation) -> bool {
     use Operation::*;
-    matches!(operation, AddChannel(_) | UpdateChannel(_) | RemoveChannel(_))
+    matches!(
+        operation,
+        AddChannel(_)
+            | UpdateChannel(_)
+            | RemoveChannel(_)
+            | AllowPages(_)
+            | AddPatch(_)
+            | RemovePatch(_)
+    )
 }
 
 /// Returns whether `operation` edits which users exist, or their names, numbers or badges.

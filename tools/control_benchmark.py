@@ -238,8 +238,20 @@ class Benchmark:
             self.restart_node("relay-3-1", is_empty, is_relay_current)
 
     def measure_restore(self) -> None:
+        """The restore moves every user, brings back one in ten, and reverts edits of channels."""
         backup = self.measure_request("backup", "/v1/backup", None, ["probe"])
-        self.measure_request("restore", "/v1/restore?confirmed=true&key=restore", backup, [])
+        self.cluster.call_api("/v1/rosters/apply", self.build_roster(3 * SITE_COUNT))
+        removed_users = (format_user_name(index) for index in range(0, self.user_count, 10))
+        operations: list[dict[str, Any]] = [
+            *({"op": "remove_user", "user": user} for user in removed_users),
+            {"op": "remove_channel", "channel": "Crew 0"},
+            {"op": "update_channel", "channel": "Crew 1", "name": "Crew 0"},
+            {"op": "add_patch", "channels": ["Crew 2", "Crew 3"]},
+            {"op": "add_channel", "name": "Later"},
+        ]
+        self.cluster.call_api("/v1/changes", encode_change(operations))
+        time.sleep(SETTLING_TIME_S)
+        self.measure_request("restore", "/v1/restore?confirmed=true&key=restore", backup, ["probe"])
 
     def measure_refusal(self) -> None:
         """Adds one user more than the limit allows."""

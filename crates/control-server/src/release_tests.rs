@@ -6,8 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use flate2::read::GzDecoder;
-use quayvox_control::{AccessRole, AuditRecord, ChangeCommand, Config, Control, Request, State};
+use quayvox_control::{
+    AccessRole, AuditRecord, ChangeCommand, Config, Control, Request, RestoreOptions, State,
+};
 use quayvox_headset::{Headset, HeadsetConfig, StoredState};
+use quayvox_node::pki::CertificateAuthority;
 use quayvox_node::{ClusterKeyring, Credentials};
 use quayvox_protocol::machine::{Persistent, Timed};
 use quayvox_protocol::recording::Evidence;
@@ -16,12 +19,13 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::Identity;
 use quayvox_recorder::store::{SegmentKeys, Store};
 use quayvox_relay::{Relay, RelayConfig};
-use quayvox_routing::operation::ChangeBadge;
+use quayvox_routing::operation::{ChangeBadge, RemoveUser};
 use quayvox_routing::{Change, ChannelId, NodeId, Operation, User, Version};
 use tempfile::TempDir;
 
 use crate::analysis::audit_format::{describe_record, write_csv};
 use crate::archive_verification::set_damaged_files_aside;
+use crate::backup::is_own_backup;
 use crate::format_tests::{USER_NAME, open_as_owner};
 use crate::scheduled_work::ScheduledWork;
 use crate::secrets::verify_password;
@@ -150,6 +154,42 @@ fn a_backup_has_the_emergencies_principals_schedule_and_history() {
         let before = state.rebuild_snapshot(Version(muted_at.version.0 - 1)).unwrap();
         assert!(!before.find_user("Mette").unwrap().muted);
         assert_eq!(state.iter_restores().count(), 1);
+    }
+}
+
+#[test]
+fn a_backup_restores_into_its_own_cluster_and_into_a_new_one() {
+    for fixture in iter_fixtures() {
+        let (backup, bytes) = (&fixture.state, fs::read(fixture.get_path("backup")).unwrap());
+        let other_ca = CertificateAuthority::generate().unwrap().get_certificate().to_owned();
+        let own_ca = fixture.load_credentials("control-0").tls.ca_certificate;
+        let is_own = |ca| is_own_backup((&bytes, backup), ca, &backup.snapshot.topology).unwrap();
+        assert_eq!([&own_ca, &other_ca].map(|ca| is_own(ca)), [true, false]);
+
+        let mut emptied = backup.clone();
+        let removals = backup.snapshot.users.values();
+        let removals =
+            Change::from_iter(removals.map(|user| RemoveUser { user: user.name.to_string() }));
+        emptied.apply_request(&Request::new("remove", &removals)).unwrap();
+        let mut new_cluster = State::default();
+        new_cluster.snapshot.topology = backup.snapshot.topology.clone();
+        for (mut state, is_foreign) in [(emptied, false), (new_cluster, true)] {
+            let options = RestoreOptions { is_foreign, revives_removed_users: true };
+            let command = state.plan_restore(backup, options).unwrap().command;
+            state.apply_request(&Request::new("restore", command)).unwrap();
+            for expected in backup.snapshot.users.values() {
+                let user = state.snapshot.find_user(&expected.name).unwrap();
+                assert_eq!(
+                    (user.muted, user.channels.len()),
+                    (expected.muted, expected.channels.len())
+                );
+                assert_eq!(state.badges.has_badge(user), backup.badges.has_badge(expected));
+                assert_eq!(user.headsets, if is_foreign { &[][..] } else { &expected.headsets });
+            }
+            assert_eq!(state.snapshot.iter_patches().count(), 1);
+            assert!(state.find_account("mette").is_some());
+            assert_eq!(state.schedules.iter_due(i64::MAX).count(), 1);
+        }
     }
 }
 

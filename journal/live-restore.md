@@ -52,4 +52,8 @@ whole, and `--restore-disk` takes it.
 
 `state/restore/tests.rs` draws 600 pairs of routes from five names and seven numbers, with guests, lines, devices and patches, and restores an ancestor, a
 divergent backup or a foreign one. The result must equal the backup by name, and enrol no headset. `changes/random-faults` restores under faults while
-everyone talks; it no longer has to select the talk channel again afterwards.
+everyone talks; it no longer has to select the talk channel again afterwards. A staged restore must equal an unstaged one; both properties held on 15,000 seeds.
+
+`failover/isolated-dispatcher-loses-local-voice --case restore` used to fail only under load. Pausing each process in turn found the cause: a stall of the isolated
+relay for 0.6 s made the headsets fall back, fetch the new lineage, and stay silent behind that relay (3 of 3 runs of 0.2.1; none of 21 with a shorter or another pause). The case now has that stall.
+With 30 runs at once on three cores, 1 of 360 still lost 3 s, with no cue; passing runs had up to eight gaps of under 0.2 s from lack of CPU time, which is its likely cause.

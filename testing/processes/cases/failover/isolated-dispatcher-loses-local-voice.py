@@ -2,9 +2,11 @@
 The control group, at that site, then makes a change. Sam is routed to hear Ben before and after it.
 
 --case move (default): Ben is moved between two channels of Sam's.
---case restore: a backup of the same routes is restored.
+--case restore: a backup of the same routes is restored. The relay then stalls, so that both
+headsets fall back to the other site for a moment, and get its routes.
 --control leaves the change out."""
 
+import signal
 import time
 
 from testbed import get_case, run_scenario
@@ -29,6 +31,9 @@ def run_test(cluster, is_control):
     time.sleep(4)
     if not is_control and get_case("move") == "restore":
         cluster.run_ctl("restore", "port.backup", "--confirm")
+        relay.process.send_signal(signal.SIGSTOP)
+        time.sleep(1)
+        relay.process.send_signal(signal.SIGCONT)
     elif not is_control:
         cluster.api.apply_change({"op": "move", "user": "Ben", "from": "Gang", "to": "Yard"})
     time.sleep(8)

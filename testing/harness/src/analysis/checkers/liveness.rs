@@ -7,6 +7,7 @@ use quayvox_routing::{ChannelId, UserId};
 use super::alerts::is_unserved;
 use crate::analysis::changes::iter_applications;
 use crate::analysis::index::HistoryIndex;
+use crate::analysis::model::Right;
 use crate::analysis::route::Route;
 use crate::analysis::statistics::{PairCounts, Violations};
 use crate::analysis::totals::get_timeline_step_s;
@@ -28,27 +29,35 @@ fn is_awaiting_operator(history: &History) -> bool {
         })
 }
 
-/// Returns whether a change to the right of `headset` or of `talker` in `channel` cannot reach
-/// `headset` until an operator acts. A listener's gate needs the talker's right too.
+/// Returns whether a change to the right of `headset` in `channel`, or the right of `talker` to speak
+/// there, cannot reach `headset` until an operator acts.
 fn has_undelivered_change(
-    history: &History,
+    index: &HistoryIndex,
     headset: &HeadsetRecord,
     channel: ChannelId,
     talker: UserId,
 ) -> bool {
+    let history = index.history;
     let applied = headset.views.last().map(|view| view.revision);
     // A revision that a relay still holds can be delivered.
     let relay_revisions: BTreeMap<_, _> =
         history.relay_revisions.iter().map(|entry| (entry.node_index, entry.revision)).collect();
     let available = applied.max(relay_revisions.into_values().max());
+    // Promise 2 forbids this speech. An older grant than the talker's would let it pass.
+    let lacks_grant = available.is_some_and(|revision| {
+        [Right::Speak(channel), Right::Unmuted]
+            .into_iter()
+            .any(|right| index.model.find_start(talker, right, revision).is_none())
+    });
     let later_changes = (history.changes.iter())
         .filter(|change| change.get_acknowledgement().map(|(_, revision)| revision) > available);
-    later_changes.flat_map(|change| &change.operations).any(|operation| match *operation {
-        Move { user, to: joined, .. } | SetMember { user, channel: joined, .. } => {
-            [headset.user, talker].contains(&user) && joined == channel
-        }
-        SetMuted { user, .. } => user == talker,
-    })
+    lacks_grant
+        || later_changes.flat_map(|change| &change.operations).any(|operation| match *operation {
+            Move { user, to: joined, .. } | SetMember { user, channel: joined, .. } => {
+                (user, joined) == (headset.user, channel)
+            }
+            SetMuted { user, .. } => user == talker && user == headset.user,
+        })
 }
 
 pub fn check_change_liveness(index: &HistoryIndex, violations: &mut Violations) {
@@ -108,7 +117,7 @@ pub fn check_route_liveness(index: &HistoryIndex, route: &Route, violations: &mu
     let pair_count = route.count_channel_pairs(phase, |channel| {
         !(is_awaiting_operator(index.history)
             && [route.talker, route.listener].into_iter().any(|end| {
-                has_undelivered_change(index.history, end.record, channel, route.talker.record.user)
+                has_undelivered_change(index, end.record, channel, route.talker.record.user)
             }))
     });
     if pair_count >= MIN_PAIR_COUNT

@@ -221,7 +221,7 @@ fn rebooted_relays_excuse_a_silent_route_only_if_its_headset_has_restarted() {
 #[test]
 fn a_lost_grant_excuses_a_silent_route_only_while_no_node_holds_it() {
     use crate::scenario::{DiskMode, Event, EventAction};
-    let count_violations = |user, disk, listener_version| {
+    let count_violations = |disk, listener_version| {
         let mut history = build_silent_history();
         history.scenario.liveness_s = 2.0;
         let action = EventAction::KillControl {
@@ -231,10 +231,12 @@ fn a_lost_grant_excuses_a_silent_route_only_while_no_node_holds_it() {
             first: Default::default(),
         };
         history.scenario.events.push(Event { at_s: 1.0, repeat_every_s: None, action });
-        let operation = OperationRecord::SetMember { user, channel: CHANNEL, is_member: true };
-        history.add_change(10..12, operation, acknowledge_version(3));
-        history.apply_view(TALKER, 12, 3);
-        history.apply_view(REMOTE_LISTENER, 12, 3);
+        for (frame_indexes, muted, version) in [(6..8, true, 3), (10..12, false, 4)] {
+            let operation = OperationRecord::SetMuted { user: TALKER, muted };
+            history.add_change(frame_indexes, operation, acknowledge_version(version));
+        }
+        history.apply_view(TALKER, 12, 4);
+        history.apply_view(REMOTE_LISTENER, 12, 4);
         history.apply_view(LOCAL_LISTENER, 12, listener_version);
         history.play_frames(REMOTE_LISTENER, 400..FRAME_COUNT);
         let examples = analyze(&history).violation_examples;
@@ -243,10 +245,9 @@ fn a_lost_grant_excuses_a_silent_route_only_while_no_node_holds_it() {
             .filter(|example| format!("{example:?}").contains("user 2 played none"))
             .count()
     };
-    assert_eq!(count_violations(TALKER, DiskMode::Corrupt, 2), 0);
-    assert_eq!(count_violations(TALKER, DiskMode::Corrupt, 3), 1);
-    assert_eq!(count_violations(TALKER, DiskMode::Rebooted, 2), 1);
-    assert_eq!(count_violations(REMOTE_LISTENER, DiskMode::Corrupt, 2), 1);
+    // Only version 3 lacks the talker's right.
+    assert_eq!([2, 3, 4].map(|version| count_violations(DiskMode::Corrupt, version)), [1, 0, 1]);
+    assert_eq!(count_violations(DiskMode::Rebooted, 3), 1);
 }
 
 #[test]

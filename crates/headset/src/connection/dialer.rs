@@ -160,6 +160,10 @@ impl Connections {
         if is_line_full || self.get_primary().is_none_or(|primary| !primary.accepts_dormant) {
             candidates.retain(|(_, mode)| *mode != SessionMode::Dormant);
         }
+        // A slow attachment at another site must not delay the return to this one.
+        if working_count == 0 && now < self.rests_until {
+            candidates.retain(|(node, _)| local_relays.contains(node));
+        }
         // A drained relay of the site is the last resort.
         let site = self.sites.site;
         self.close_sessions(outputs, |session| {
@@ -250,7 +254,7 @@ impl Connections {
                     && relay.attempt.is_none()
             });
         let turn_at = self.turn_at.map_or(next_turn, |time| time.min(next_turn));
-        if (turn_at <= now || is_starting) && now >= self.rests_until {
+        if (turn_at <= now || is_starting) && (is_fallback || now >= self.rests_until) {
             let is_busy = self.relays.iter_attempts().any(|(_, relay, _)| relay.is_pending(now));
             let turn_index = (now.as_micros() + phase) / period + self.ping_phase_micros;
             let ignores_congestion = turn_index.is_multiple_of(CONGESTED_TURN_COUNT)

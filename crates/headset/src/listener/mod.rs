@@ -202,6 +202,11 @@ impl Listener {
         self.limiter.admit_frame(now, stamp, capture.estimate)
     }
 
+    /// Returns whether a talker on a priority or safety-critical channel is speaking.
+    pub fn hears_priority_speech(&self, now: LocalTime) -> bool {
+        self.active.iter().any(|talker| talker.gate.bus != Bus::Normal && talker.is_speaking(now))
+    }
+
     /// Returns the earpiece's delay, with a frame's mean wait for the next block.
     pub fn get_output_delay(&self) -> Duration {
         self.device_delay + self.block_duration / 2

@@ -44,7 +44,7 @@ const MIN_CLEAN_DURATION: Duration = Duration::from_secs(15);
 const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(1);
 /// A greater excess delay is a wait for the medium. A cell that needs batches shows few longer
 /// delays while it uses them, so `MAX_BATCH_DELAY` cannot distinguish it from a clean one.
-const MAX_CLEAN_DELAY: Duration = Duration::from_micros(300);
+pub(super) const MAX_CLEAN_DELAY: Duration = Duration::from_micros(300);
 /// One sample over `MAX_CLEAN_DELAY` cancels this many timely ones.
 const DELAYED_SAMPLE_WEIGHT: u32 = 3;
 

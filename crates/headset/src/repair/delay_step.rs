@@ -8,6 +8,7 @@ use quayvox_protocol::datagram::estimator::LinkEstimator;
 use quayvox_protocol::time::LocalTime;
 
 use super::Observation;
+use super::congestion::MAX_CLEAN_DELAY;
 use super::plan::get_max_fast_round_trip;
 
 /// A busy cell answers some of this many pings with no wait, and a slower link answers none.
@@ -23,16 +24,24 @@ pub(crate) struct DelayStepDetector {
     raised_count: u32,
     /// A datagram was lost since the latest round trip that was not raised.
     has_loss: bool,
-    /// The next ping must leave at once, to confirm or refute a step.
     pub needs_sample: bool,
     pub frame_received_at: LocalTime,
 }
 
 impl DelayStepDetector {
-    pub(super) fn record_observation(&mut self, now: LocalTime, observation: Observation) {
+    pub(super) fn record_observation(
+        &mut self,
+        now: LocalTime,
+        observation: Observation,
+        link: &LinkEstimator,
+    ) {
         let (is_uplink_loss, is_downlink_loss) = match observation {
             Observation::FrameLost => (true, false),
             Observation::Counts([uplink, downlink]) => (uplink.lost > 0, downlink.lost > 0),
+            // In a busy cell, such datagrams pass between the access point's bursts.
+            Observation::Delay if link.get_latest_excess_delay() < MAX_CLEAN_DELAY => {
+                return self.raised_count = 0;
+            }
             _ => return,
         };
         // Speech for a large channel also delays each listener's pongs, and their pings collide.

@@ -129,7 +129,7 @@ impl RepairController {
         link: &LinkEstimator,
     ) {
         self.congestion.record_observation(now, observation, link);
-        self.delay_step.record_observation(now, observation);
+        self.delay_step.record_observation(now, observation, link);
         match observation {
             _ if link.is_latest_delayed() => {}
             Observation::Delay => self.budget.record_timely_datagram(self.plan.request_capacity),

@@ -36,7 +36,7 @@ pub(crate) struct RepairPlan {
     pub is_lossy: bool,
     pub has_measured_loss: bool,
     pub is_fast: bool,
-    pub(super) is_busy: bool,
+    pub is_busy: bool,
     pub has_collisions: bool,
     /// See `Congestion::has_hidden_peers`.
     pub has_hidden_peers: bool,

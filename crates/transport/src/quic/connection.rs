@@ -339,6 +339,7 @@ impl Connection {
     pub fn handle_timeout(&mut self, now: LocalTime, context: &mut Context) {
         self.quic.handle_timeout(context.time_base.to_instant(now));
         if self.probe_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.best_effort.record_probe();
             self.send_probe();
         }
         match &mut self.state {

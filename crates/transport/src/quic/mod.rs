@@ -520,6 +520,7 @@ impl DatagramEndpoint for QuicTransport {
                 let Some(event) = self.offload_event(handle, event) else { return };
                 self.update_connection(now, handle, |connection, context| {
                     if connection.admit_datagram(now) {
+                        connection.best_effort.record_received_packet();
                         connection.quic.handle_event(event);
                     } else {
                         context.statistics.dropped_datagrams += 1;

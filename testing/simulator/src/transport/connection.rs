@@ -46,6 +46,8 @@ pub struct Connection {
     round_trip_deviation: Duration,
     probe_count: u32,
     probe_deadline: Option<HarnessTime>,
+    /// `probe_deadline` is that of the transport's probe, which precedes QUIC's own timeout.
+    is_probe_added: bool,
     /// The last acknowledgement, or when data became outstanding.
     progressed_at: HarnessTime,
     newest_sent_at: HarnessTime,
@@ -70,6 +72,7 @@ impl Connection {
             round_trip_deviation: Duration::ZERO,
             probe_count: 0,
             probe_deadline: None,
+            is_probe_added: false,
             progressed_at: now,
             newest_sent_at: HarnessTime(0),
         }
@@ -197,6 +200,9 @@ impl Connection {
         if self.probe_deadline.is_none_or(|deadline| deadline > now) {
             return self.send_chunks(now);
         }
+        if self.is_probe_added {
+            self.best_effort.record_probe();
+        }
         self.probe_count = (self.probe_count + 1).min(8);
         self.schedule_probe(now);
         self.retransmit_chunks(now, ..u64::MAX, now)
@@ -230,6 +236,7 @@ impl Connection {
             interval =
                 interval.min(MAX_PROBE_INTERVAL.max(self.round_trip.unwrap_or_default() * 4));
         }
+        self.is_probe_added = interval < timeout * (1 << self.probe_count);
         let is_waiting = !self.unacknowledged.is_empty() || !self.is_established;
         self.probe_deadline = is_waiting.then_some(now + interval);
     }

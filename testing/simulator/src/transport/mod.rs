@@ -144,7 +144,10 @@ impl Transport {
             self.connections.insert(id, Connection::new(now, source, None).into());
         }
         match self.connections.get_mut(&id) {
-            Some(connection) => connection.update_address(source, sent_at),
+            Some(connection) => {
+                connection.best_effort.record_received_packet();
+                connection.update_address(source, sent_at)
+            }
             None if matches!(body, Body::Reset) => return,
             None => return self.push_segment(now, id, source, Body::Reset),
         }

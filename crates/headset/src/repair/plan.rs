@@ -194,7 +194,8 @@ impl RepairPlan {
         let [has_double_copies, is_mirrored] = [transits.uplink, transits.downlink]
             .map(|transit| has_copies && config.slow_link_copies && is_slow(link, transit));
         let max_transit = transits.max_transit;
-        let has_timely_redundancy = is_fast && is_lossy && transits.downlink > FRAME_DURATION;
+        let has_timely_redundancy =
+            is_fast && is_lossy && !is_busy && transits.downlink > FRAME_DURATION;
 
         let (uplink_nack_count, nack_count) =
             if is_collapsed || is_colliding || !is_stable || is_busy && !is_lossy {
@@ -284,7 +285,10 @@ impl RepairPlan {
         let has_outages = has_copies && self.has_outages;
         let final_lead = if has_outages { p50 * 5 / 4 } else { p90 };
         let final_age = max_age.saturating_sub(final_lead + offset);
-        let first_age = final_age.saturating_sub(interval * (self.nack_count > 1).into());
+        // In a busy cell NACKs are the only repair, and each round may wait for a burst.
+        let early_round_count =
+            u32::from(self.nack_count > 1) + u32::from(self.is_fast && self.is_busy);
+        let first_age = final_age.saturating_sub(interval * early_round_count);
         NackSchedule {
             // One period after it is overdue, a redundant copy would have arrived too.
             first_age: first_age.clamp(overdue_age, overdue_age + FRAME_DURATION + p90),

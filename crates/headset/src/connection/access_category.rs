@@ -42,8 +42,9 @@ impl Connections {
         if records.iter().any(|record| matches!(record, Outgoing::Frame { .. })) {
             return plan.has_hidden_peers && !priority.is_sent && !self.is_uplink_failing(now);
         }
-        // Hidden talkers' frames are best effort already, and would wait behind requests.
-        if plan.has_hidden_peers {
+        // Hidden talkers' frames are best effort already, and would wait behind requests. A slower
+        // link has no time for the longer backoff, and only lost requests stop its copies.
+        if plan.has_hidden_peers || !plan.is_fast && plan.level < CongestionLevel::Congested {
             return false;
         }
         let has_ping = records.contains(&Outgoing::Ping);
@@ -58,9 +59,7 @@ impl Connections {
         // In any other cell, lost requests are how a listener detects hidden talkers.
         let is_crowded =
             plan.is_busy || plan.level >= CongestionLevel::Congested || priority.is_heard;
-        // A slower link has no time for the longer backoff.
-        let has_nack =
-            plan.is_fast && records.iter().any(|record| matches!(record, Outgoing::Nack(_)));
+        let has_nack = records.iter().any(|record| matches!(record, Outgoing::Nack(_)));
         is_crowded && (has_nack || has_ping && plan.level > CongestionLevel::Clear)
     }
 

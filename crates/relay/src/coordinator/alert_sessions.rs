@@ -23,7 +23,7 @@ impl Coordinator {
         let changes = self.alert_routes.rebuild_channels(routes);
         changes.channels.iter().for_each(|id| self.channels.mark_outdated(*id, true));
         for connection in changes.users.iter().flat_map(|id| self.sessions.iter_connections(*id)) {
-            // Alert channels leave at once at any pace, unless they accompany a view.
+            // A new or ended alert channel leaves at once at any pace.
             paces.entry(connection).or_insert(Pace::Paced);
         }
         changes.channels.into_iter().chain(self.rebuild_evacuation_channels(now, routes))

@@ -187,10 +187,10 @@ impl Coordinator {
         let current = AlertChannels { revision: routes.revision, slices };
         let sent = &mut session.sent_alert_channels;
         let is_outdated = !sent.slices.is_empty() && sent.revision < view.revision;
-        // A change of speakers that comes with a view waits for it, as that of any other channel does.
-        let is_urgent = current.slices.iter_changes(&sent.slices).any(|(id, slice)| {
-            !is_outdated || slice.is_none() || sent.slices.get_slice(id).is_none()
-        });
+        let is_outdated = is_outdated || current.slices.iter_changes(&sent.slices).next().is_some();
+        // A change of speakers waits for a slot, as that of any other channel does.
+        let is_urgent = (current.slices.iter_changes(&sent.slices))
+            .any(|(id, slice)| slice.is_none() || sent.slices.get_slice(id).is_none());
         if is_urgent || is_outdated && pace > Pace::Paced {
             let message = RelayMessage::AlertChannels(current.diff(sent));
             self.outbox.send_message(connection, message.into_bytes());

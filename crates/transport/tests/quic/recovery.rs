@@ -167,7 +167,7 @@ fn an_accepted_headset_attaches_in_two_round_trips() {
 }
 
 #[test]
-fn only_a_handshake_or_a_migration_of_a_headset_is_best_effort() {
+fn a_handshake_or_a_migration_of_a_headset_is_best_effort() {
     let get_marks = |link: &Link| {
         [&link.client, &link.server].map(|end| end.transport.is_last_transmit_best_effort())
     };
@@ -186,4 +186,26 @@ fn only_a_handshake_or_a_migration_of_a_headset_is_best_effort() {
     link.client.send_message(link.now, vec![2]);
     link.run_for(Duration::from_millis(200));
     assert_eq!(get_marks(&link), [false, true]);
+}
+
+#[test]
+fn most_probes_of_a_silent_relay_are_best_effort() {
+    let mut link = Link::with_client(HEADSET);
+    link.connect(RELAY).unwrap();
+    link.measure_downlink(100);
+    link.run_for(Duration::from_millis(200));
+    link.loss_probability = 1.0;
+    link.client.send_message(link.now, vec![1]);
+    let marks = [(); 50].map(|()| {
+        link.run_for(Duration::from_millis(100));
+        link.client.transport.is_last_transmit_best_effort()
+    });
+    let voice_count = marks.iter().filter(|is_best_effort| !**is_best_effort).count();
+    assert!(!marks[0] && (8..=20).contains(&voice_count), "{marks:?}");
+
+    link.loss_probability = 0.0;
+    link.run_for(Duration::from_secs(1));
+    link.measure_downlink(100);
+    link.run_for(Duration::from_millis(200));
+    assert!(!link.client.transport.is_last_transmit_best_effort());
 }

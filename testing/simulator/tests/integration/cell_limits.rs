@@ -1,6 +1,8 @@
 //! Short runs of the scenarios in which an access point is cut off, saturated or has hidden talkers.
 
-use quayvox_harness::Report;
+use quayvox_harness::scenario::generate_small_scenario;
+use quayvox_harness::{Report, analyze};
+use quayvox_simulator::simulate_scenario;
 use rayon::prelude::*;
 
 use crate::support::run_scenario;
@@ -70,4 +72,27 @@ fn hidden_talkers_play_91_percent() {
         "channel_groups.port_dispatch.member_count=16",
     ];
     check_seeds("hidden-crash-small", &overrides, |report| report.played_percent >= Some(91.0));
+}
+
+#[test]
+fn a_lift_of_120_stays_on_time_in_cells_of_40_as_its_members_restart() {
+    let overrides = ["duration_s=14", "network.access_points.headsets_per_access_point=40"];
+    check_seeds("critical-120", &overrides, |report| {
+        report.on_time_percent.all >= Some(99.9) && report.false_alarm_count == 0
+    });
+}
+
+#[test]
+fn no_cell_stays_late_after_random_faults() {
+    let cases = [
+        (7_006_696, "probes of dead relays"),
+        (7_004_212, "a slow attachment before the return from a fallback"),
+        (770_108, "the mute of an alert channel's speaker"),
+        (9_302_464, "a restart of all headsets during a flood"),
+        (652_510, "hidden and weak headsets"),
+    ];
+    cases.into_par_iter().for_each(|(seed, cause)| {
+        let report = analyze(&simulate_scenario(&generate_small_scenario(seed)).unwrap());
+        assert!(report.is_success(), "{cause}: {}", report.format_summary());
+    });
 }

@@ -38,8 +38,13 @@ fn each_device_sounds_it_within_a_second_as_a_relay_crashes_and_speech_stays_on_
 }
 
 #[test]
-#[should_panic(expected = "known issue:")]
-fn the_dispatchers_voice_is_on_time_with_5_percent_loss() {
-    let percent = run_evacuation(5).evacuation_voice_percent.unwrap();
-    assert!(percent >= 99.0, "known issue: {percent}% of the dispatcher's voice is on time");
+fn the_dispatchers_voice_and_other_speech_are_on_time_with_5_percent_loss() {
+    let report = run_evacuation(5);
+    assert!(
+        report.evacuation_voice_percent >= Some(99.0)
+            && report.on_time_percent.all >= Some(99.0)
+            && report.false_alarm_count == 0,
+        "{}",
+        report.format_summary()
+    );
 }

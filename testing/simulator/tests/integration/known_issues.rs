@@ -314,24 +314,9 @@ fn a_relay_that_refuses_does_not_delay_the_fallback_to_a_third_site() {
 }
 
 #[test]
-fn a_congested_cell_returns_from_a_fallback() {
-    check_random_seed(3_102_952, ViolationKind::Liveness);
-}
-
-#[test]
-fn a_full_cell_recovers_from_faults_beside_large_batches() {
-    check_random_seed(770_108, ViolationKind::Liveness);
-}
-
-#[test]
 fn several_new_emergencies_make_no_speech_late_in_a_full_cell() {
     let events = "events=[{at_s=0, action='raise_emergencies', count=20, over_s=2, for_s=30}]";
     check_seeds("limits/one-dispatch-change", 1..=3, &["duration_s=4", events], |_, report| {
         report.timeline.iter().for_each(|entry| assert_on_time(report, entry.on_time_percent));
     });
-}
-
-#[test]
-fn a_slow_cell_with_hidden_headsets_carries_speech_after_relay_failures() {
-    check_random_seed(652_510, ViolationKind::Liveness);
 }

@@ -133,12 +133,7 @@ fn slow_devices_add_no_bytes_to_a_limited_line() {
         "channel_groups.all_call.member_count=20",
         &format_devices(100, 10, 10),
     ];
-    // The line is so nearly full that about one seed in ten sheds a talker, with fast devices too.
-    let is_on_time = |seed: &u64| {
-        let seed = format!("seed={seed}");
-        let report = run_scenario("wan-limited", &[&overrides[..], &[&seed]].concat());
-        report.on_time_percent.cross_site >= Some(99.0)
-    };
-    let passing_seeds: Vec<_> = (1..=4).into_par_iter().filter(is_on_time).collect();
-    assert!(passing_seeds.len() >= 3, "of seeds 1 to 4, only {passing_seeds:?} are 99% on time");
+    for report in run_seeds("wan-limited", &overrides) {
+        assert!(report.on_time_percent.cross_site >= Some(99.0), "{}", report.format_summary());
+    }
 }

@@ -40,7 +40,10 @@ fn moves_at_the_rate_of_a_shift_change_make_no_speech_late_in_full_cells() {
 #[test]
 fn crew_moves_make_no_speech_late_in_full_cells() {
     let moves = MOVES.replace("yard", "team");
-    assert_targets(&run_briefly("speaker-list-churn", &moves, &[FULL_CELLS]), 99.5, 50.0);
+    let report = run_briefly("speaker-list-churn", &moves, &[FULL_CELLS]);
+    // The moves make a crew so large that its changes wait for a slot. All others are prompt.
+    assert_targets(&report, 99.9, 100.0);
+    assert!(report.changes.effect_ms.unwrap().p95 <= 10.0, "{}", report.format_summary());
 }
 
 #[test]

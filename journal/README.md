@@ -158,6 +158,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 
 - [Delivering views on shared access points](view-delivery.md)
 - [Handshakes and migrations yield to speech](handshake-airtime.md)
+- [A crowded cell's requests as best effort](requests-as-best-effort.md)
 - [Batches in a saturated cell](saturated-cell-batches.md)
 - [Hidden talkers](hidden-talkers.md)
 - [Group-addressed speech for a muster (not built)](group-addressed-muster.md)

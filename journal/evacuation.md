@@ -82,8 +82,8 @@ Lowering it for every frame would hide the evacuation behind an open microphone 
 - The checker found the seeded bugs in 12 to 34 of 300 random seeds. It did not find a fourth, a headset that stores nothing, because a relay is nearly always back within the 3 s that it allows.
   The engine's tests and a case on real processes cover that.
 - A device that moves between sites with its sessions intact took 29 and 35 s to notice, because its best round trip covers up to 64 pings. That is unchanged.
-- **Open:** the dispatcher's voice makes all 30 devices of a cell listeners. With 2% or 5% loss, the cell is then overloaded, and other speech is late too ([results](../docs/results.md#evacuation)).
-  The probable cause is repair for 30 listeners at once. Less repair on that channel was not tried.
+- The dispatcher's voice makes all 30 devices of a cell listeners. With 2% or 5% loss, the cell was then overloaded, and other speech was late too.
+  The listeners' requests collided. That is [solved since](requests-as-best-effort.md).
 - Confirmations were spread over 400 ms, so a wearer who confirmed and powered off at once stayed unconfirmed. The spread had no measurable gain, and was removed.
 
 ## Lines

@@ -413,7 +413,9 @@ impl CongestionDetector {
             return Some(long_end);
         }
         // Batches remove the signs of a collapse, but not the long bursts that would cause it again.
-        let is_batching = self.level >= CongestionLevel::Congested;
+        // Random loss can imitate one of those signs, but not a long queue.
+        let is_batching = self.level == CongestionLevel::Saturated
+            || self.level == CongestionLevel::Congested && link.has_recent_long_queue(now);
         let latest_at = if is_batching { sign_at.max(self.queued_at) } else { sign_at };
         let hold_time =
             if self.queued_duration >= MIN_QUEUED_DURATION && self.has_recent_saturation(sign_at) {

@@ -41,8 +41,10 @@ Of 689 seeds with full cells, these are the 32 that recovered most slowly. The f
 | Rule 3 | 13; 4; 1 | 0 |
 | Rule 2 | 7; 3; 1 | 0 |
 
-Two more causes had nothing to do with collisions:
+Four more causes were wrong estimates or bursts:
 
+- Headsets that started behind a queue took their link for slow until 4 of 32 round trips were short, and sent copies. One fast round trip, a third of the estimate, now restarts it.
+- Random loss can imitate a collapse, and a listener at the end of each burst then kept its batches for the whole all-call (evacuation: 98.8% against 99.3 or more). That hold now needs a queue of 20 ms.
 - After a slow attachment, a headset rests before its next handshake. A fallback's attachment is often slow, so part of a cell stayed at the other site for over 10 s after its own relay had returned.
 - The mute of an alert channel's speaker went to each holder from both relays at once, unless it came with a view. It now waits for a slot too.
 

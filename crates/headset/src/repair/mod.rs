@@ -46,6 +46,8 @@ pub(crate) enum LineUse {
 /// The mean duration of `RepairPlan::has_recent_overload`.
 const OVERLOAD_RECOVERY_TIME: Duration = Duration::from_secs(5);
 
+/// Jitter never makes a round trip this many times shorter than the unloaded one.
+const STEP_DOWN_FACTOR: u32 = 3;
 const MIN_LINE_NACK_DELAY_MICROS: u32 = 8000;
 /// Spans the pauses in which a line counts as clear again.
 const LIMITED_LINE_HOLD_TIME: Duration = Duration::from_secs(600);
@@ -162,7 +164,13 @@ impl RepairController {
             link.reset_medium(now);
             self.congestion.reset_signs();
         }
-        link.record_round_trip(round_trip, self.is_disturbed(now));
+        // The estimate dates from a queue or a slower link, and its copies would collapse a cell.
+        let is_step_down = round_trip < plan::get_max_fast_round_trip()
+            && round_trip * STEP_DOWN_FACTOR < link.get_unloaded_round_trip();
+        if is_step_down {
+            link.reset_round_trip();
+        }
+        link.record_round_trip(round_trip, self.is_disturbed(now) && !is_step_down);
     }
 
     /// Returns whether delay and loss are now those of a collapse or an outage, and not the link's own.

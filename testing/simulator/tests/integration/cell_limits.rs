@@ -89,6 +89,7 @@ fn no_cell_stays_late_after_random_faults() {
         (7_004_212, "a slow attachment before the return from a fallback"),
         (770_108, "the mute of an alert channel's speaker"),
         (9_302_464, "a restart of all headsets during a flood"),
+        (8_000_963, "a restart of all headsets while their links were slow"),
         (652_510, "hidden and weak headsets"),
     ];
     cases.into_par_iter().for_each(|(seed, cause)| {

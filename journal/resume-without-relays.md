@@ -48,7 +48,7 @@ gap while the views arrive: 180 ms at the median and 320 at most, or 78% on time
 
 ## An independent test
 
-It tried to make the group resume although something had shown the disks to be old. That worked in three ways, and each lost the late relay's change:
+It looked for ways to make the group resume although something had shown the disks to be old, and so to lose the late relay's change. There were three; the second was found by reading, and the others were reproduced.
 
 | Case | Cause | Fix |
 | --- | --- | --- |

@@ -43,6 +43,19 @@ fields back one by one, and started a lineage. That had four kinds of fault.
 
 The old merge is in `state/replay/restore/`, because released logs hold such entries. Their sentences are parsed once, when a released checkpoint is decoded.
 
+## Cost
+
+`tools/control_benchmark.py --steps restore` moves 90,000 users back, returns 9,000, and reverts a rename, a removal and a patch of channels, while another client mutes.
+These are single runs with all 13 nodes on three shared cores, and 0.3.0 in the dev profile; the [results](../docs/results.md) have quiet figures.
+
+| | Restore | Slowest mute |
+| --- | --- | --- |
+| 0.2.1 | 4.2 s | 3.5 s |
+| One staged change | 9.7 and 10.4 s | 0.63 and 0.68 s |
+
+The restore itself is slower: one node derives and tries the change, and every node then prepares it. Patches had to become preparable, or one of them made the whole restore
+hold the log. Preparing the inverse with any edit of channels was wrong at seed 178: a swap of two names has a temporary name, which derives from the hash at the commit.
+
 ## Limits
 
 A change has at most 500,000 operations, so a backup of 200,000 users with three channels each does not fit into an empty cluster. It is refused

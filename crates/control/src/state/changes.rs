@@ -66,9 +66,7 @@ pub(super) fn prepare_change(
     let applied = before
         .apply_requested_change(&change, Some(recovery))
         .map_err(|error| reject_change(&change, error))?;
-    if request.has_rule(Rule::GuestNames) && !matches!(request.command, Some(Command::Restore(_))) {
-        check_new_names(before, &change).map_err(|error| reject_change(&change, error))?;
-    }
+    check_guest_names(request, command, before, &change)?;
     check_sites(request, &change, before, &applied)?;
     if command.is_unconfirmed {
         check_losses(command, before, &applied)?;
@@ -81,6 +79,19 @@ pub(super) fn prepare_change(
         return before.apply_requested_change(&change, recovery).map_err(reject_as_invalid);
     }
     Ok(applied)
+}
+
+/// A restore returns the names that an earlier release allowed.
+pub(super) fn check_guest_names(
+    request: &Request,
+    command: &ChangeCommand,
+    before: &Snapshot,
+    change: &Change,
+) -> Result<(), Rejection> {
+    if !request.has_rule(Rule::GuestNames) || command.restore.is_some() {
+        return Ok(());
+    }
+    check_new_names(before, change).map_err(|error| reject_change(change, error))
 }
 
 /// Fails if `command.expected_version` is not that of `before`.

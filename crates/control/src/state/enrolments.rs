@@ -85,7 +85,7 @@ impl Enrolments {
         previous_count - self.tokens.len()
     }
 
-    /// Precedes an undo, which may return a removed user's id. Returns whether it revoked any.
+    /// Precedes an undo or a restore, which may return a removed user's id. Returns whether it revoked any.
     pub(super) fn revoke_tokens_of_absent_users(&mut self, snapshot: &Snapshot) -> bool {
         let is_revoked = |token: &EnrolmentToken| {
             !token.is_redeemed

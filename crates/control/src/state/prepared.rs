@@ -10,7 +10,7 @@ use imbl::ordmap::DiffItem;
 use quayvox_routing::{Affected, Applied, PreparedChange, Snapshot, Usage, UserId, Version};
 
 use super::changes::calls::derive_continuations;
-use super::changes::{check_enrolments_and_nodes, check_losses, check_sites};
+use super::changes::{check_enrolments_and_nodes, check_guest_names, check_losses, check_sites};
 use super::inverse::InverseParts;
 use super::merge::rebase_remainder;
 use super::relay_copy::build_recovery_update;
@@ -51,9 +51,15 @@ impl PreparedRequest {
     }
 }
 
-/// The inverse of a rename has a temporary name, which derives from the hash at the commit.
+/// The inverse of a rename has a temporary name, which derives from the hash at the commit. A
+/// channel needs one only if it has taken another's name.
 fn has_rename(before: &Snapshot, applied: &Applied) -> bool {
-    applied.affected.users.iter().any(|id| {
+    let mut channels =
+        applied.affected.channels.iter().filter(|id| before.channels.contains_key(*id));
+    channels.any(|id| {
+        let new = applied.snapshot.channels.get(id);
+        new.and_then(|new| before.find_channel(&new.name)).is_some_and(|owner| owner.id != *id)
+    }) || applied.affected.users.iter().any(|id| {
         let sides = before.users.get(id).zip(applied.snapshot.users.get(id));
         sides.is_some_and(|(old, new)| {
             (old.get_plain_name(), &old.number) != (new.get_plain_name(), &new.number)
@@ -84,6 +90,10 @@ impl State {
                 check_sites(&request, &change.decode_prepared_operations(), before, &preview)
                     .ok()?;
             }
+            if change.edits_identities() {
+                let operations = preview.delta.decode_change().ok()?;
+                check_guest_names(&request, command, before, &operations).ok()?;
+            }
             if command.is_unconfirmed {
                 check_losses(command, before, &preview).ok()?;
             }
@@ -104,7 +114,7 @@ impl State {
                 Some(hashes) => Some(self.prepare_badges(&preview, hashes)?),
                 None => None,
             };
-            let inverse = (!change.edits_existing_channels() && !has_rename(before, &preview))
+            let inverse = (!has_rename(before, &preview))
                 .then(|| InverseParts::new(&request, before, &preview));
             Some((inverse.flatten(), badges, checks.join().ok()??))
         })?;

@@ -263,6 +263,10 @@ impl PreparedChange {
         self.aliased_users.iter().any(|id| remainder.has_user(*id))
     }
 
+    pub fn edits_identities(&self) -> bool {
+        self.edits_identities
+    }
+
     pub fn edits_existing_channels(&self) -> bool {
         self.edits_existing_channels
     }

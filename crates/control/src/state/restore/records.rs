@@ -16,7 +16,7 @@ pub struct RestoredRecords {
     pub(crate) backup_revision: WireRevision,
     #[prost(bool, tag = 2)]
     is_foreign: bool,
-    /// The ids of the returning users who have enrolment records from before their removal.
+    /// The ids of the returning users who have records of headsets from before their removal.
     #[prost(uint32, repeated, tag = 3)]
     returning_users: Vec<u32>,
     #[prost(message, repeated, tag = 4)]
@@ -103,13 +103,10 @@ impl State {
     }
 
     fn collect_returning_users(&self, routes: &Snapshot) -> Vec<u32> {
-        let with_token = self.enrolments.tokens.values().filter_map(|token| token.user.map(UserId));
         let with_headset = self.enrolments.headsets.keys().map(|(id, _)| *id);
         let is_returning =
             |id: &UserId| !self.snapshot.users.contains_key(id) && routes.users.contains_key(id);
-        let mut ids =
-            Vec::from_iter(with_token.chain(with_headset).filter(is_returning).map(|id| id.0));
-        ids.sort_unstable();
+        let mut ids = Vec::from_iter(with_headset.filter(is_returning).map(|id| id.0));
         ids.dedup();
         ids
     }
@@ -120,9 +117,7 @@ impl State {
         request: &Request,
         records: &RestoredRecords,
     ) -> bool {
-        let is_returning = |id: u32| records.returning_users.binary_search(&id).is_ok();
-        let revoked_count =
-            self.enrolments.revoke_tokens(|token| token.user.is_some_and(is_returning));
+        let is_revocation = self.enrolments.revoke_tokens_of_absent_users(&self.snapshot);
         for id in records.returning_users.iter().copied().map(UserId) {
             let headsets = self.enrolments.headsets.clone();
             for (key, _) in headsets.range((id, HeadsetId(0))..=(id, HeadsetId(u32::MAX))) {
@@ -152,6 +147,6 @@ impl State {
         let summary =
             format!("restore {origin} backup of {}", Revision::from(records.backup_revision));
         self.administration_log.append_record(request, summary);
-        revoked_count > 0
+        is_revocation
     }
 }

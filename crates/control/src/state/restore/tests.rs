@@ -418,3 +418,16 @@ fn a_staged_restore_has_the_result_of_an_unstaged_one() {
     }
     assert!(prepared_count > 750 && patching_count > 75, "{prepared_count}, {patching_count}");
 }
+
+#[test]
+fn only_a_restore_gives_a_person_the_name_of_a_guest_even_if_it_is_staged() {
+    let (mut port, addition) = (Port::new(), Change::from(Operation::add_user("Ben (guest)")));
+    let request = Request::new("add", &addition);
+    let prepared = port.state.prepare_request(&request);
+    assert!(port.state.clone().apply_prepared_request(&request, prepared).is_err());
+    port.apply_request(Request { rules_version: 3, ..request }).unwrap();
+    let backup = port.state.clone();
+    port.remove_user("Ben (guest)");
+    port.restore_state(&backup, OWN);
+    assert!(port.get_user("Ben (guest)").is_employee());
+}

@@ -48,8 +48,9 @@ and 5.7% of its frames were partial. A listener that has given up the deadline n
 With 10 ms in each device, that cell still had 6% partial frames, because the delay grows only once a fifth of the frames are late. For speech that is late anyway, 3 of 100 now suffice: 0.4%, and 99.6% played.
 
 On the reference link without its loss, 15 ms devices were only 92% on time. Talkers took jitter for collisions, and shifted their frames by up to 10 ms, so listeners gave up the deadline.
-The shift is now limited to the spare time, unless collisions last: 99.9%. A shorter hold gained nothing. With 20 ms that link stays at 91%, and with 24 ms at 36%: jitter with no loss
-looks like a busy cell, in which the deadline is given up.
+The shift is now limited to the spare time, unless collisions last: 99.9%. A shorter hold gained nothing. With 20 ms that link stayed at 83-99.9%: jitter with no loss
+looked like a busy cell, in which the deadline is given up. The trigger was one reordered datagram that a pong reported as lost. A slow link now counts as busy only after a queue, or
+1% of uplink loss: 99.8-99.9% on 6 seeds. Taking reordering as proof of jitter failed (83-99.9%), because one stream's datagrams seldom overtake each other.
 
 ## CELT
 

@@ -117,6 +117,8 @@ pub(super) struct CongestionDetector {
     level: CongestionLevel,
     /// The latest sign of each level.
     sign_times: [LocalTime; CongestionLevel::ALL.len()],
+    /// That of `Contended`, without the single losses that reordering imitates.
+    contended_at: LocalTime,
     /// In `1.0..2.0`, so that the headsets of a cell do not all resume at once.
     hold_factor: f32,
     /// The first and the latest sign of the latest collapse.
@@ -153,6 +155,7 @@ impl CongestionDetector {
         Self {
             level: CongestionLevel::Clear,
             sign_times: Default::default(),
+            contended_at: LocalTime::default(),
             hold_factor: 1.0,
             collapse_started_at: LocalTime::default(),
             collapsed_at: LocalTime::default(),
@@ -186,7 +189,12 @@ impl CongestionDetector {
     ) {
         let (decay, increase) = match observation {
             Observation::Delay => return self.record_delay(now, link),
-            Observation::Collision => return self.record_contention(now, link),
+            Observation::Collision => {
+                if link.outbound_loss.get_ratio() > HIGH_LOSS {
+                    self.contended_at = now;
+                }
+                return self.record_contention(now, link);
+            }
             Observation::Counts(counts) => return self.record_counts(now, counts, link),
             Observation::FrameSent => (1.0 / 16.0, 0.0),
             Observation::FrameLost => (0.0, 1.0 / 16.0),
@@ -235,6 +243,7 @@ impl CongestionDetector {
                 && is_delayed
                 && link.is_latest_delayed()
         {
+            self.contended_at = now;
             self.record_contention(now, link);
         }
     }
@@ -285,6 +294,7 @@ impl CongestionDetector {
     }
 
     fn record_collapse(&mut self, now: LocalTime) {
+        self.contended_at = now;
         if self.is_returning(now) {
             return self.raise_level(now, CongestionLevel::Contended);
         }
@@ -381,9 +391,7 @@ impl CongestionDetector {
         } else {
             estimate_repairable_loss(link)
         };
-        let has_queued = now - self.sign_times[CongestionLevel::Contended as usize]
-            < LONG_HOLD_TIME
-            && loss < HIGH_LOSS;
+        let has_queued = now - self.contended_at < LONG_HOLD_TIME && loss < HIGH_LOSS;
         let is_busy = self.is_often_delayed() && (is_fast(link) || has_queued);
         let history = if !self.is_recurrent(now) || !self.is_medium_shared(now, link) {
             CollapseHistory::Rare

@@ -96,26 +96,16 @@ fn outages_leave_parts_of_frames_that_do_not_count_as_on_time() {
     }
 }
 
-const NO_LOSS: [&str; 4] = [
-    "warm_up_s=25",
-    "network.wifi.loss_percent=0",
-    "network.wifi.late_percent=0",
-    "population.device_delay_ms=15",
-];
+const NO_LOSS: [&str; 3] =
+    ["warm_up_s=25", "network.wifi.loss_percent=0", "network.wifi.late_percent=0"];
 
 #[test]
-fn devices_of_15_ms_are_on_time_with_jitter_and_no_loss() {
-    for report in run_crews(&NO_LOSS) {
-        assert!(report.on_time_percent.on_site >= Some(99.0), "{}", report.format_summary());
+fn devices_of_15_and_20_ms_are_on_time_with_jitter_and_no_loss() {
+    for delay in ["population.device_delay_ms=15", "population.device_delay_ms=20"] {
+        for report in run_crews(&[&NO_LOSS[..], &[delay]].concat()) {
+            assert!(report.on_time_percent.on_site >= Some(99.0), "{}", report.format_summary());
+        }
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue:")]
-fn devices_of_20_ms_are_on_time_with_jitter_and_no_loss() {
-    let reports = run_crews(&[&NO_LOSS[..], &["population.device_delay_ms=20"]].concat());
-    let percents = Vec::from_iter(reports.iter().map(|report| report.on_time_percent.on_site));
-    assert!(percents.iter().all(|percent| *percent >= Some(99.0)), "known issue: {percents:?}");
 }
 
 #[test]

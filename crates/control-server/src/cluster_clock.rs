@@ -24,7 +24,8 @@ pub struct ClusterClock {
     /// Its sources include the local node.
     time: TimeEstimator<NodeId>,
     /// By host. They only decide a tie, and so confirm no time.
-    relay_times: TimeEstimator<(IpAddr, SiteId)>,
+    relay_times: TimeEstimator<IpAddr>,
+    host_sites: imbl::OrdMap<IpAddr, SiteId>,
     pub control_sites: BTreeMap<NodeId, SiteId>,
     /// The site of each enrolled relay.
     pub relay_sites: imbl::Vector<SiteId>,
@@ -40,15 +41,24 @@ impl ClusterClock {
     }
 
     /// `host` must have no control node, whose clock would count twice.
-    pub fn record_relay_sample(&mut self, now: LocalTime, host: (IpAddr, SiteId), time_ms: i64) {
+    pub fn record_relay_sample(
+        &mut self,
+        now: LocalTime,
+        (host, site): (IpAddr, SiteId),
+        time_ms: i64,
+    ) {
+        self.host_sites.insert(host, site);
         self.relay_times.record_one_way_sample(now, host, time_ms);
     }
 
     /// Returns whether a majority of the relays reports, and each agrees with `offset`. A site may
     /// share a wrong time source, so they must span sites, including each compared control node's.
     fn matches_relay_clocks(&self, now: LocalTime, offset: ClockOffset) -> bool {
-        let (sites, offsets): (Vec<_>, Vec<_>) =
-            self.relay_times.iter_offsets(now).map(|((_, site), offset)| (site, offset)).unzip();
+        let (sites, offsets): (Vec<_>, Vec<_>) = self
+            .relay_times
+            .iter_offsets(now)
+            .map(|(host, offset)| (self.host_sites[&host], offset))
+            .unzip();
         let has_relay =
             |(node, _)| self.control_sites.get(&node).is_some_and(|site| sites.contains(site));
         offsets.len() >= MIN_RELAY_HOST_COUNT
@@ -231,6 +241,16 @@ mod tests {
             clock.update_estimate(now, local_sample, 3, 0);
             assert_eq!(clock.get_time_ms(now), Some(9 * HOUR_MS), "{relay_errors:?}");
         }
+    }
+
+    #[test]
+    fn relays_of_two_sites_on_one_host_count_as_one_clock() {
+        let (mut clock, now) = (ClusterClock::default(), LocalTime::MIN_START);
+        clock.relay_sites = [SiteId(0), SiteId(1)].into_iter().collect();
+        for site in clock.relay_sites.clone() {
+            clock.record_relay_sample(now, ([192, 0, 2, 1].into(), site), HOUR_MS);
+        }
+        assert!(!clock.matches_relay_clocks(now, ClockOffset::from_sample(now, HOUR_MS)));
     }
 
     #[test]

@@ -37,7 +37,11 @@ impl SiteSizer {
         let (topology, mut operations) = (state.get_topology(), Vec::new());
         self.0.retain(|id, _| topology.sites.contains_key(id));
         for site in topology.sites.values().filter(|site| !site.has_fixed_relay_count) {
-            let Some(needed_count) = count_needed_relays(state, site.id) else { continue };
+            let Some(needed_count) = count_needed_relays(state, site.id) else {
+                // The period's peak may pass unobserved.
+                self.0.entry(site.id).and_modify(|observation| observation.started_at = now);
+                continue;
+            };
             let active_count = topology.partition_relays(site.id).0.len();
             let start = |changed_at| Observation {
                 started_at: now,

@@ -138,6 +138,25 @@ fn a_relay_becomes_a_spare_after_a_day_in_which_no_shift_needed_it() {
 }
 
 #[test]
+fn a_period_without_reports_restarts_the_day_before_a_relay_becomes_a_spare() {
+    let mut state = create_large_site(0);
+    let change = Operation::from(quayvox_routing::operation::SizeSite {
+        site: "North".into(),
+        relay_count: 6,
+    })
+    .into();
+    state.replicated.snapshot = state.snapshot.apply_change(&change).unwrap().snapshot;
+    [1, 2, 5, 6, 7, 8, 9, 10].into_iter().for_each(|relay| send_load(&mut state, relay, 1, 1));
+    let (mut sizer, start) = (crate::site_sizing::SiteSizer::default(), Instant::now());
+    // A report with no worker_count has no load.
+    let counts = [(0, 1), (12, 0), (25, 1), (37, 1)].map(|(hour, worker_count)| {
+        send_load(&mut state, 1, worker_count, 1);
+        sizer.poll_operations(start + std::time::Duration::from_secs(hour * 3600), &state).len()
+    });
+    assert_eq!(counts, [0, 0, 0, 1]);
+}
+
+#[test]
 fn silent_relays_activate_no_spare() {
     let state = create_large_site(0);
     let mut sizer = crate::site_sizing::SiteSizer::default();

@@ -14,3 +14,6 @@ that to fail, so it gains no delay.
 
 **Tests.** `a_short_pause_of_a_members_only_relay_gives_no_alarm_over_the_limit` in `crates/headset/tests/engine/supervision.rs`;
 the case of this name.
+
+**The case under load.** It failed when its talker had waited 26 s for a CPU: speech was broken throughout, and the alarm came 6 s after the pause, so it was correct.
+It had also become insensitive, because members now regain a standby before the pause. It now blocks that standby, requires an alarm for a lasting pause, and does not judge a starved round.

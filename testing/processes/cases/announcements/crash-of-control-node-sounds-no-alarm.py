@@ -7,6 +7,7 @@ import time
 
 from testbed import run_scenario, wait_until
 from testbed.audio import write_tone_file
+from testbed.starvation import StarvationMeter
 
 
 def run_test(cluster, _is_control):
@@ -22,7 +23,7 @@ def run_test(cluster, _is_control):
     leader = cluster.get_json("status")["leader"]
     [player, other] = [node.name for node in cluster.controls if node.name != leader]
     anna.send_burst()
-    start = time.time()
+    start, meter = time.time(), StarvationMeter([*cluster.relays, anna, bo])
     cluster.run_ctl("announce", "Shed", "tone.wav", node=other)
     carl.run_command("emergency")
     if not carl.wait_for_event("cue", start, cue="no_listeners", timeout_s=4):
@@ -38,6 +39,14 @@ def run_test(cluster, _is_control):
         return "the talker remains"
     time.sleep(1)
     cues = anna.list_cues(start) + bo.list_cues(start)
+    wait_s = meter.measure_longest_wait_s()
+    if wait_s > (time.time() - start) / 5 and not any(
+        headset.find_events(kind, start, user="Weather")
+        for headset in (anna, bo)
+        for kind in ("member_dropped", "member_left")
+    ):
+        print(f"a thread has waited {wait_s:.1f} s for a CPU; the cues were {cues}")
+        cues = [cue for cue in cues if cue not in ("member_dropped", "not_heard")]
     return f"the lift's headsets played the cues {cues}" if cues else None
 
 

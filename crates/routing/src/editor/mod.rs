@@ -70,6 +70,8 @@ pub enum OperationError {
     InvalidHost(String),
     #[error("room must have 1 to {MAX_NAME_LENGTH} visible characters, got {0:?}")]
     InvalidRoom(String),
+    #[error("only a relay has a room; node {node:?} has the role {role}")]
+    UnexpectedRoom { node: String, role: crate::Role },
     #[error("timeout_s must be in 1..={max}, got {0}", max = crate::MAX_ESCALATION_TIMEOUT_S)]
     InvalidEscalationTimeout(u32),
     #[error("phase {0:?} does not follow the present phase of the CA's rotation")]

@@ -182,6 +182,10 @@ impl Snapshot {
             OperationError::InvalidRoom(room.chars().take(MAX_NAME_LENGTH).collect())
         })?;
         let node = Node { room, ..self.resolve_node(node)?.clone() };
+        if node.room.is_some() && node.role != Role::Relay {
+            let (node, role) = (node.name.to_string(), node.role);
+            return Err(OperationError::UnexpectedRoom { node, role });
+        }
         self.edit_topology().nodes.insert(node.id, node);
         Ok(())
     }

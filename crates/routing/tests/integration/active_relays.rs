@@ -115,6 +115,24 @@ fn active_relays_and_each_headsets_first_two_are_in_different_rooms() {
 }
 
 #[test]
+fn only_a_relay_has_a_room() {
+    let address = "192.0.2.100:7400".to_string();
+    for role in [Role::Control, Role::Recorder, Role::Bridge] {
+        let node = AddNode {
+            name: "other".into(),
+            role: role.into(),
+            site: "north".into(),
+            address: address.clone(),
+            api_address: (role == Role::Control).then(|| address.clone()),
+        };
+        let snapshot = apply_operations(&build_snapshot(), [node]);
+        let change = Change::from_iter([SetNodeRoom { node: "other".into(), room: "a".into() }]);
+        let message = snapshot.apply_change(&change).err().unwrap().to_string();
+        assert!(message.contains(&format!("node \"other\" has the role {role}")), "{message}");
+    }
+}
+
+#[test]
 fn a_slice_ranks_its_site_as_the_whole_topology_does() {
     let topology = build_snapshot().topology;
     let slice = Topology::decode(&topology.build_headset_slice(&[NORTH]).encode()).unwrap();

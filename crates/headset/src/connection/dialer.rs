@@ -18,11 +18,13 @@ use crate::outputs::Outputs;
 use crate::repair::{CongestionLevel, LineUse};
 
 /// A primary and a standby.
-const ACTIVE_SESSION_COUNT: usize = 2;
+pub(super) const ACTIVE_SESSION_COUNT: usize = 2;
 /// With the dormant ones, at the headset's site. The fourth relay is the first spare, if any.
 const LOCAL_SESSION_COUNT: usize = MIN_ACTIVE_RELAY_COUNT + 1;
 /// After a fallback, the relay has found a limited line within this time.
 const LINE_TEST_DURATION: Duration = Duration::from_secs(2);
+/// Spreads the standbys' handshakes on a full line over about 10 s.
+const FULL_LINE_SPREAD_FACTOR: u32 = 8;
 /// One cell carries a handshake this often beside its speech, and has up to 40 headsets.
 const CELL_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
 const CELL_HEADSET_COUNTS: [u32; 2] = [5, 40];
@@ -60,7 +62,12 @@ impl Connections {
             self.list_replacements(now)
         } else {
             self.start_discovery(now, outputs);
-            let candidates = self.list_missing_sessions(now, outputs);
+            let mut candidates = self.list_missing_sessions(now, outputs);
+            if self.get_primary().is_some_and(|primary| {
+                primary.site == self.sites.site && !primary.path.is_synchronized()
+            }) {
+                candidates.retain(|(_, mode)| *mode == SessionMode::Active);
+            }
             if candidates.is_empty() {
                 (self.search, self.turn_at) = (None, None);
             } else if self.search.is_none() {
@@ -75,7 +82,8 @@ impl Connections {
             .iter_active()
             .find(|session| session.path.is_probing() && !session.path.is_silent(now));
         let search_times = self.search.iter().flat_map(Search::get_deadlines);
-        let times = stall_times.chain(search_times).chain(self.turn_at);
+        let times =
+            stall_times.chain(search_times).chain(self.turn_at).chain([self.fallback_allowed_at]);
         let times = times.chain(suspect.map(|_| now + ROUND_INTERVAL));
         times.filter(|time| *time > now).fold(now + PING_INTERVAL, Ord::min)
     }
@@ -126,10 +134,11 @@ impl Connections {
                 self.fill_roles(now, preferred, &mut candidates, outputs);
             }
         }
-        // A standby doubles a talker's load on the line.
-        let is_line_tested = self
-            .get_primary()
-            .is_some_and(|primary| now - primary.attached_at > LINE_TEST_DURATION);
+        // A standby doubles a talker's load on the line, and a full line carries few handshakes.
+        let spread = Duration::from_micros(self.ping_phase_micros) * FULL_LINE_SPREAD_FACTOR;
+        let delay = LINE_TEST_DURATION + spread * is_line_full.into();
+        let is_line_tested =
+            self.get_primary().is_some_and(|primary| now - primary.attached_at > delay);
         if working_count == 0
             && self.get_local_site().is_none()
             && is_line_tested
@@ -151,7 +160,9 @@ impl Connections {
                     candidates.push((node, SessionMode::Dormant));
                 }
                 let is_unavailable = session.is_some_and(|session| session.is_draining);
-                free_count -= usize::from(!(is_unavailable || is_lost && relay.is_down()));
+                // Behind an MTU black hole, a relay answers probes but no handshake.
+                let is_unreachable = relay.is_down() || relay.has_failed && relay.attempt.is_none();
+                free_count -= usize::from(!(is_unavailable || is_lost && is_unreachable));
             }
         };
         add_dormant(&mut local_relays.iter().copied(), LOCAL_SESSION_COUNT);
@@ -234,7 +245,8 @@ impl Connections {
         let Some(primary) = self.get_primary() else { return };
         // Speech from another site is late.
         let is_fallback = primary.site != self.sites.site;
-        if !(is_fallback || primary.path.is_synchronized()) {
+        let needs_first_standby = !self.has_been_balanced && !self.link.was_contended;
+        if !(is_fallback || needs_first_standby || primary.path.is_synchronized()) {
             return;
         }
         let period = match (is_fallback, self.get_plan().level) {

@@ -4,9 +4,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{FRAME_DURATION, Opened, Record, SessionMode};
+use quayvox_protocol::datagram::{
+    ClockEcho, FRAME_DURATION, Opened, PeerTime, Record, SessionMode,
+};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::NodeId;
+use quayvox_routing::{NodeId, SiteId};
 use rand::RngExt;
 
 use super::path::{Comparison, PING_INTERVAL, PROBE_INTERVAL};
@@ -22,12 +24,25 @@ const MAX_ANNOUNCEMENT_DELAYS: [Duration; 2] = [Duration::from_millis(300), Dura
 /// A notice may be wrong, as from a relay that is cut off. The primary and the standby therefore have
 /// this much more than their round trip to answer.
 const VERIFICATION_MARGIN: Duration = Duration::from_millis(20);
-/// The notices to a site are as large as 60 ms of its speech, so the line can carry the headsets whose
-/// notice is delayed by less than this. The others leave it to safety-critical crews at first.
-const MAX_NOTICE_DELAY: Duration = Duration::from_millis(40);
+/// The second notices to a site are as large as 60 ms of its speech, so the line can carry the headsets
+/// whose notices they delay by less than this. The others leave it to safety-critical crews at first.
+const MAX_LINE_TEST_DELAY: Duration = Duration::from_millis(20);
+/// It includes the late notices, which a relay sends only while it finds no slow line.
+const MAX_LINE_TEST_DURATION: Duration = Duration::from_secs(1);
 const FALLBACK_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
 /// How long a notice, or any other datagram, shows that a dormant session works.
 const NOTICE_LIFETIME: Duration = Duration::from_millis(200);
+
+/// The series of notices from one relay of another site.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LineTest {
+    started_at: LocalTime,
+    first_sent_at: PeerTime,
+    /// The excess delay that the line does not cause.
+    base_delay: Duration,
+    /// Of the first notice, which tells the relay the same. The next ping takes it.
+    pub echo: Option<ClockEcho>,
+}
 
 impl Connections {
     /// Only the next ping tells the relay.
@@ -62,7 +77,7 @@ impl Connections {
         let intervals = if is_stopping { STOPPING_PING_INTERVALS } else { PING_INTERVALS };
         let next_ping_at = now + self.rng.random_range(intervals);
         (session.path.datagram_at, session.is_reset) = (now, false);
-        self.next_timeout = now;
+        let mut is_padded = false;
         for record in opened.records.clone().flatten() {
             match record {
                 Record::Pong(pong) => {
@@ -71,39 +86,84 @@ impl Connections {
                 }
                 // The relay has missed the ping that made the session dormant.
                 Record::Frame(_) => session.path.advance_ping(now + PING_INTERVAL / 4),
+                Record::Padding(size) => is_padded |= size > 0,
                 _ => {}
             }
         }
-        if !opened.get_warning().has_lost_partner {
+        if opened.get_warning().has_lost_partner {
+            if session.site != self.sites.site {
+                self.test_line(now, index, opened, is_padded);
+            }
+            self.record_notice(now, self.sessions[index].site);
+        }
+        self.next_timeout = now;
+    }
+
+    /// Sets `fallback_allowed_at` from a notice of another site. The first notice precedes the padded
+    /// ones, so its delay is that of the Wi-Fi or of this host, and only a rise shows a slow line.
+    fn test_line(&mut self, now: LocalTime, index: usize, opened: &Opened<'_>, is_padded: bool) {
+        self.record_timer_lateness(now);
+        let RelaySession { link, line_test, .. } = &mut self.sessions[index];
+        let delay = link.clock.estimate_excess_delay(now, opened.sent_at).unwrap_or_default();
+        line_test.take_if(|test| now - test.started_at > MAX_LINE_TEST_DURATION);
+        let is_first = line_test.is_none();
+        let is_baseline = is_first && !is_padded;
+        let test = line_test.get_or_insert_with(|| LineTest {
+            started_at: now,
+            first_sent_at: opened.sent_at,
+            base_delay: self
+                .link
+                .estimator
+                .get_latest_excess_delay()
+                .max(delay * is_baseline.into()),
+            echo: is_baseline.then_some(ClockEcho {
+                sent_at_micros: opened.sent_at.0,
+                received_at_micros: now.as_micros(),
+            }),
+        });
+        let is_late_series =
+            Duration::from_micros(opened.sent_at.0.saturating_sub(test.first_sent_at.0))
+                > NOTICE_LIFETIME;
+        let is_line_free = !is_baseline && delay <= test.base_delay + MAX_LINE_TEST_DELAY
+            || is_late_series && !opened.get_warning().is_line_full
+            || now - self.resumed_at < FRAME_DURATION;
+        if is_line_free || self.link.is_supervised {
+            self.fallback_allowed_at = now;
+        } else if is_first {
+            self.fallback_allowed_at = now + self.rng.random_range(FALLBACK_DELAYS);
+        }
+    }
+
+    /// Call it before `next_timeout` changes.
+    pub(super) fn record_timer_lateness(&mut self, now: LocalTime) {
+        if now - self.next_timeout > FRAME_DURATION {
+            self.resumed_at = now;
+        }
+    }
+
+    /// Starts the verification of a notice from a relay of `site`.
+    fn record_notice(&mut self, now: LocalTime, site: SiteId) {
+        let is_heard = |session: &RelaySession| {
+            !session.is_draining && now - session.path.datagram_at < FRAME_DURATION
+        };
+        if self.iter_active().any(is_heard) {
+            // The next notice shows whether that datagram was the last.
             return;
         }
-        let (site, delay) =
-            (session.site, session.link.clock.estimate_excess_delay(now, opened.sent_at));
-        if site != self.sites.site && !self.link.is_supervised && delay > Some(MAX_NOTICE_DELAY) {
-            if self.fallback_allowed_at <= now {
-                self.fallback_allowed_at = now + self.rng.random_range(FALLBACK_DELAYS);
-            }
-        } else {
-            let is_first = now - self.noticed_at >= NOTICE_LIFETIME;
-            if now - self.link.datagram_at < FRAME_DURATION {
-                // The next notice shows whether that datagram was the last.
-                return;
-            }
-            (self.noticed_at, self.fallback_allowed_at) = (now, now);
-            // The headsets of a cell get their notices together, so only a lossy link repeats its pings.
-            let duration = VERIFICATION_MARGIN * self.get_plan().has_measured_loss.into();
-            for session in &mut self.sessions {
-                if !session.is_dormant {
-                    // A late pong of a dead relay may have ended the previous verification.
-                    if is_first
-                        || !session.path.is_probing() && session.attached_at + NOTICE_LIFETIME < now
-                    {
-                        session.path.verify(now, duration);
-                    }
-                } else if is_first && session.site == self.sites.site && site != session.site {
-                    // The notice of a nearer relay may have been lost.
-                    session.path.advance_ping(now);
+        let is_first = now - std::mem::replace(&mut self.noticed_at, now) >= NOTICE_LIFETIME;
+        // The headsets of a cell get their notices together, so only a lossy link repeats its pings.
+        let duration = VERIFICATION_MARGIN * self.get_plan().has_measured_loss.into();
+        for session in &mut self.sessions {
+            if !session.is_dormant {
+                // A late pong of a dead relay may have ended the previous verification.
+                if is_first
+                    || !session.path.is_probing() && session.attached_at + NOTICE_LIFETIME < now
+                {
+                    session.path.verify(now, duration);
                 }
+            } else if is_first && session.site == self.sites.site && site != session.site {
+                // The notice of a nearer relay may have been lost.
+                session.path.advance_ping(now);
             }
         }
     }
@@ -137,12 +197,19 @@ impl Connections {
         let candidates = self.sessions.iter().filter(|session| {
             session.can_activate() && now - session.path.datagram_at < NOTICE_LIFETIME
         });
-        let node = candidates
-            .min_by_key(|session| (self.get_penalty(session), self.sites.get_rank(session.node)))?
-            .node;
+        let &RelaySession { node, site, line_test, .. } = candidates
+            .min_by_key(|session| (self.get_penalty(session), self.sites.get_rank(session.node)))?;
+        let is_allowed = site == self.sites.site || now >= self.fallback_allowed_at;
+        let tested_at = line_test.map_or(now, |test| test.started_at + NOTICE_LIFETIME / 2);
+        if !is_allowed && now < tested_at {
+            return Some(tested_at);
+        }
         self.iter_active_mut()
-            .filter(|session| session.path.is_probing())
+            .filter(|session| session.path.is_probing() && !session.path.has_failed())
             .for_each(|session| session.path.record_failure(now));
+        if !is_allowed {
+            return None;
+        }
         self.activate_session(now, node, SessionMode::Active, outputs);
         self.relays.forget_refusals();
         None

@@ -182,6 +182,7 @@ impl Connections {
             is_dormant: mode == SessionMode::Dormant,
             accepts_dormant: attached.accepts_dormant,
             deferred_messages: Vec::new(),
+            line_test: None,
             is_reset: false,
             is_isolated: false,
             session_count: 0,

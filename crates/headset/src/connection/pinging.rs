@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{
-    Delivery, FRAME_DURATION, LinkIndex, Opened, Ping, Pong, Record, SessionMode,
+    ClockEcho, Delivery, FRAME_DURATION, LinkIndex, Opened, Ping, Pong, Record, SessionMode,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::Revision;
@@ -20,8 +20,12 @@ const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(200);
 const LINE_FEEDBACK_INTERVAL: Duration = Duration::from_millis(450);
 /// The longest that a queue on the line defers the retry of a new session's ping.
 const MAX_LINE_RETRY_DELAY: Duration = Duration::from_millis(75);
+/// For the few pings that speech waits for, whatever the link's earlier delay.
+const MAX_RESTORING_RETRY_DELAY: Duration = Duration::from_millis(150);
 /// During speech, the primary is pinged after this long with no datagram.
 const MAX_SPEECH_SILENCE: Duration = Duration::from_millis(140);
+/// Over a longer time, as between the pings of a dormant session, clock drift would distort the sample.
+const MAX_ECHO_AGE: Duration = Duration::from_secs(5);
 
 impl Connections {
     pub fn build_ping(&mut self, session_index: usize, applied: Option<Revision>) -> Ping {
@@ -37,6 +41,21 @@ impl Connections {
         };
         self.sessions[session_index].expects_slow_pings = policy.has_slow_pings;
         Ping { primary, standby, applied, policy, mode }
+    }
+
+    /// Returns the clock echo for a ping of the session at `index`.
+    pub fn take_echo(
+        &mut self,
+        now: LocalTime,
+        index: usize,
+        link: LinkIndex,
+    ) -> Option<ClockEcho> {
+        let line_test =
+            self.sessions[index].line_test.as_mut().filter(|_| link == LinkIndex::First);
+        let is_recent =
+            |echo: &ClockEcho| now - LocalTime::from_micros(echo.received_at_micros) < MAX_ECHO_AGE;
+        let first_notice = line_test.and_then(|test| test.echo.take()).filter(is_recent);
+        first_notice.or_else(|| self.find_path(index, link)?.0.clock.take_echo().filter(is_recent))
     }
 
     pub fn record_datagram(&mut self, now: LocalTime, session_index: usize, opened: &Opened<'_>) {
@@ -396,6 +415,9 @@ impl Connections {
             // An outage that ends just before the link timeout must raise no alarm.
             if let Some(alarm_at) = alarm_at.filter(|time| detects_return && now < *time) {
                 timeout = timeout.min(((alarm_at - now) / 2).max(PROBE_INTERVAL / 2));
+            }
+            if restores_speech {
+                timeout = timeout.min(MAX_RESTORING_RETRY_DELAY);
             }
             // A slow attachment shows a queue on the line, which quick retries would prolong.
             if session.site != self.sites.site && !session.path.is_synchronized() {

@@ -51,9 +51,12 @@ impl Connections {
         // The survivor of two relays reports isolation before the other one is known to be dead.
         let is_confirmed =
             current.is_draining || candidate.path.pong_at >= current.path.datagram_at;
+        // A draining relay exits when it has no other relay left to hand over to.
+        let is_leaving = current.is_draining && candidate.site != current.site;
         current.path.has_failed()
+            || (current.is_reset && !candidate.is_reset)
             || (current.path.is_silent(now) && now - candidate.attached_at < silent_duration)
-            || (candidate.path.is_synchronized()
+            || ((candidate.path.is_synchronized() || is_leaving)
                 && is_confirmed
                 && get_order(candidate) < get_order(current))
     }

@@ -7,6 +7,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::NodeId;
 use smallvec::SmallVec;
 
+use super::dialer::ACTIVE_SESSION_COUNT;
 use super::relay_table::{MAX_UNANSWERED_COUNT, ROUND_INTERVAL};
 use super::session::SUSPICION_TIMEOUT;
 use super::{Connections, RelaySession};
@@ -136,7 +137,13 @@ impl Connections {
                 && !self.relays.is_in_backoff(now)
                 && self.relays.iter_attempts().count() < MAX_ATTEMPT_COUNT
         };
-        match is_path_clear && (is_reset || !search.is_urgent || !self.awaits_sessions(search)) {
+        // A starting headset needs each of its first relays anyway.
+        let is_needed = !self.has_been_balanced
+            && session.is_none()
+            && self.sites.get_rank(node) < ACTIVE_SESSION_COUNT;
+        match is_path_clear
+            && (is_reset || is_needed || !search.is_urgent || !self.awaits_sessions(search))
+        {
             false => Verdict::Deferred,
             true if can_activate => Verdict::Activate,
             true => Verdict::Dial,
@@ -252,6 +259,7 @@ impl Connections {
                 self.relays.forget_unanswered_probes();
             }
         }
+        let is_searching = self.is_searching();
         for session in &mut self.sessions {
             let since = &mut self.relays.edit_relay(session.node).replying_since;
             since.take_if(|since| *since < session.path.datagram_at);
@@ -259,7 +267,9 @@ impl Connections {
             if is_silent {
                 since.get_or_insert(now);
             }
-            if (is_silent || is_in_grace && !session.is_dormant)
+            // A slow line may have dropped the notices, which the pong repeats.
+            let may_have_notice = self.link.is_supervised && is_searching && session.node == node;
+            if (is_silent || if session.is_dormant { may_have_notice } else { is_in_grace })
                 && now - session.path.last_ping_at >= SUSPICION_TIMEOUT
             {
                 session.path.verify(now, Duration::ZERO);

@@ -9,6 +9,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use quayvox_routing::{NodeId, SiteId};
 
+use super::dormant::LineTest;
 use super::path::Path;
 
 /// After this long, a headset with no other relay searches for one.
@@ -35,6 +36,7 @@ pub(crate) struct RelaySession {
     pub(super) accepts_dormant: bool,
     /// What the headset has stated while the session was dormant.
     pub(super) deferred_messages: Vec<HeadsetMessage>,
+    pub line_test: Option<LineTest>,
     /// The relay has answered with `SESSION_RESET`.
     pub(super) is_reset: bool,
     pub(super) is_isolated: bool,

@@ -1,5 +1,7 @@
 //! Dormant sessions: a failover with no handshake, and what they must not do.
 
+use std::time::Duration;
+
 use quayvox_headset::{Cue, Event};
 use quayvox_routing::Operation;
 use quayvox_routing::operation::{RevokeHeadset, SetNodeRoom, UpdateNode, UpdateUser};
@@ -227,7 +229,7 @@ fn an_outage_of_20_s_needs_no_handshake() {
 #[test]
 fn a_dormant_session_needs_a_new_handshake_after_an_hour() {
     let mut testbed = start_settled(1, 2);
-    testbed.step_duration = std::time::Duration::from_millis(20);
+    testbed.step_duration = Duration::from_millis(20);
     testbed.advance_millis(3_580_000);
     assert_eq!(count_sessions(&testbed), (2, 1));
     // No handshake can complete, as with an expired certificate.
@@ -281,4 +283,59 @@ fn the_loss_of_the_fallback_site_costs_at_most_200_ms_too() {
         kill_relays(testbed, (3..6).filter(|index| *index != survivor_index));
     });
     assert!(silence_millis <= 200, "{silence_millis} ms");
+}
+
+#[test]
+fn a_stall_of_150_ms_at_any_time_of_a_fallback_costs_at_most_700_ms() {
+    for offset_millis in (0..160).step_by(10) {
+        let mut testbed = start_settled(2, 2);
+        let silence_millis = measure_silence_millis(&mut testbed, |testbed| {
+            kill_relays(testbed, 0..2);
+            testbed.advance_millis(offset_millis);
+            let end = testbed.now + Duration::from_millis(150);
+            testbed.clients[LISTENER].downlink = LinkState::StalledUntil(end);
+        });
+        assert!(silence_millis <= 700, "{silence_millis} ms at {offset_millis} ms");
+    }
+}
+
+#[test]
+fn a_lasting_delay_of_50_ms_from_any_time_of_a_fallback_costs_at_most_800_ms() {
+    for offset_millis in (0..160).step_by(10) {
+        let mut testbed = start_settled(2, 2);
+        let silence_millis = measure_silence_millis(&mut testbed, |testbed| {
+            kill_relays(testbed, 0..2);
+            testbed.advance_millis(offset_millis);
+            testbed.clients[LISTENER].profile = create_clean_link(50.0);
+        });
+        assert!(silence_millis <= 800, "{silence_millis} ms at {offset_millis} ms");
+    }
+}
+
+#[test]
+fn a_relay_that_answers_only_probes_does_not_delay_a_fallback() {
+    for black_hole_index in 2..4 {
+        let mut testbed = Testbed::start(2);
+        testbed.black_hole_relay = Some(black_hole_index);
+        (0..2).for_each(|index| testbed.restart_client(index));
+        testbed.advance_millis(20_000);
+        let silence_millis =
+            measure_silence_millis(&mut testbed, |testbed| kill_relays(testbed, 0..2));
+        assert!(silence_millis <= 200, "{silence_millis} ms with relay {black_hole_index}");
+    }
+}
+
+#[test]
+fn a_crash_just_after_a_headsets_start_costs_at_most_200_ms() {
+    for offset_millis in (40..140).step_by(20) {
+        let mut testbed = start_settled(2, 2);
+        let primary_index = testbed.get_primary_index(LISTENER);
+        let silence_millis = measure_silence_millis(&mut testbed, |testbed| {
+            testbed.restart_client(LISTENER);
+            testbed.advance_millis(offset_millis);
+            testbed.kill_relay(primary_index);
+            testbed.clear_events();
+        });
+        assert!(silence_millis <= 200, "{silence_millis} ms at {offset_millis} ms");
+    }
 }

@@ -79,6 +79,7 @@ pub struct Coordinator {
     config: RelayConfig,
     /// Distinguishes this run of the process from earlier ones.
     incarnation: u64,
+    started_at: LocalTime,
     /// The applied snapshot with `stated_rights`, which the forwarders use.
     snapshot: Option<Snapshot>,
     topology_slices: topology_slices::TopologySlices,
@@ -122,6 +123,7 @@ impl Coordinator {
         let replica = replica::Replica::new(now, &disk, &*config.keyring);
         let mut coordinator = Self {
             incarnation: seed,
+            started_at: now,
             snapshot: None,
             topology_slices: Default::default(),
             summaries: Default::default(),
@@ -321,6 +323,7 @@ impl Timed for Coordinator {
                 Timer::ChannelRefresh => self.refresh_deferred_channels(now),
                 Timer::Pacing => self.serve_due_slots(now),
                 Timer::Announcements => self.send_due_announcements(now),
+                Timer::HeldAttachments => self.retry_held_attachments(now),
                 Timer::Report => self.send_session_reports(),
             }
         }
@@ -367,6 +370,7 @@ impl MessageEndpoint for Coordinator {
                     keys,
                     trunk_generation: 0,
                     deferred_attach: None,
+                    is_held: false,
                 };
                 if let Identity::Relay(node) = peer {
                     handshake.trunk_generation =

@@ -17,6 +17,8 @@ pub(super) struct Handshake {
     pub trunk_generation: u8,
     /// Waits for the signed rights of a headset that was enrolled after this relay's revision.
     pub deferred_attach: Option<Attach>,
+    /// `deferred_attach` waits for this relay's own routes instead.
+    pub is_held: bool,
 }
 
 #[derive(Default)]
@@ -36,6 +38,15 @@ impl PendingConnections {
         let handshake = self.handshakes.remove(&connection)?;
         self.close_deadlines.remove(&connection);
         Some(handshake)
+    }
+
+    pub fn take_held_attachments(&mut self) -> Vec<(Handshake, Attach)> {
+        let held = self.handshakes.extract_if(.., |_, handshake| handshake.is_held);
+        held.filter_map(|(connection, handshake)| {
+            self.close_deadlines.remove(&connection);
+            handshake.deferred_attach.map(|attach| (handshake, attach))
+        })
+        .collect()
     }
 
     pub fn schedule_close(&mut self, connection: ConnectionId, deadline: LocalTime) {

@@ -9,7 +9,7 @@ use quayvox_protocol::access::{
 };
 use quayvox_protocol::datagram::{Link, SessionAddress};
 use quayvox_protocol::time::LocalTime;
-use quayvox_protocol::transport::ConnectionId;
+use quayvox_protocol::transport::{ConnectionId, Identity};
 use quayvox_routing::{HeadsetId, Revision, SiteId, Snapshot, UserId};
 use slab::Slab;
 
@@ -17,6 +17,7 @@ use super::dormant::DormantSessions;
 use super::duties::SessionDuty;
 use super::session_views::SessionViews;
 use super::timed_out_sessions::TimedOutSessions;
+use super::timers::Timer;
 use super::views::Pace;
 use super::{Coordinator, Handshake};
 use crate::rate_limit::RateLimiter;
@@ -33,6 +34,9 @@ const UNPACED_SESSION_COUNT: u32 = 400;
 const MAX_STANDBY_DELAY_MS: u32 = 10_000;
 /// Closing a connection discards unsent messages, so a refused headset has this long to close it.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// From the relay's start. It is short, because it delays a headset's attempts at other relays.
+const MAX_ATTACH_HOLD: Duration = Duration::from_millis(400);
+const ATTACH_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct AttachedSession {
     /// The user or pooled device that the certificate names.
@@ -195,7 +199,7 @@ impl Coordinator {
         (user, headset): (UserId, HeadsetId),
         message: &[u8],
     ) {
-        let result = match (HeadsetMessage::decode(message), handshake.deferred_attach) {
+        match (HeadsetMessage::decode(message), handshake.deferred_attach) {
             (Ok(HeadsetMessage::Attach(attach)), None) => {
                 let applied = attach.applied.map(Revision::from);
                 self.replica.recovery.record_view(applied);
@@ -211,21 +215,37 @@ impl Coordinator {
                         return;
                     }
                 }
-                self.attach_session(now, &handshake, (user, headset), attach)
+                return self.answer_attach(now, handshake, attach);
             }
             (Ok(HeadsetMessage::Rights(signed)), Some(attach)) => {
                 self.accept_rights(now, &signed, None);
                 self.publish_revisions(now);
-                self.attach_session(now, &handshake, (user, headset), attach)
+                return self.answer_attach(now, handshake, attach);
             }
-            (Ok(_), _) => Err(RefusalReason::Unavailable),
-            (Err(error), _) => {
-                tracing::warn!(%user, %error, "refusing a headset");
-                Err(RefusalReason::Unavailable)
+            (Ok(_), _) => {}
+            (Err(error), _) => tracing::warn!(%user, %error, "refusing a headset"),
+        }
+        self.refuse_headset(now, handshake.connection, RefusalReason::Unavailable);
+    }
+
+    /// A relay that has just started is about to get its routes, so it holds `attach` until then. A
+    /// refusal would cost each headset of a site a retry delay and a second handshake.
+    fn answer_attach(&mut self, now: LocalTime, mut handshake: Handshake, attach: Attach) {
+        let Identity::Headset { user, headset } = handshake.peer else { return };
+        match self.attach_session(now, &handshake, (user, headset), attach) {
+            Err(RefusalReason::Unavailable) if now - self.started_at < MAX_ATTACH_HOLD => {
+                (handshake.deferred_attach, handshake.is_held) = (Some(attach), true);
+                self.pending.add_handshake(handshake, now + REFUSAL_TIMEOUT);
+                self.timers.schedule(Timer::HeldAttachments, now + ATTACH_RETRY_INTERVAL);
             }
-        };
-        if let Err(reason) = result {
-            self.refuse_headset(now, handshake.connection, reason);
+            Err(reason) => self.refuse_headset(now, handshake.connection, reason),
+            Ok(()) => {}
+        }
+    }
+
+    pub(super) fn retry_held_attachments(&mut self, now: LocalTime) {
+        for (handshake, attach) in self.pending.take_held_attachments() {
+            self.answer_attach(now, handshake, attach);
         }
     }
 

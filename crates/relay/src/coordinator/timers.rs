@@ -24,6 +24,8 @@ pub(super) enum Timer {
     /// Tells the headsets whose slots are due of a drain or a new topology.
     Announcements,
     /// Reports changed sessions to the control nodes.
+    /// See `Coordinator::answer_attach`.
+    HeldAttachments,
     Report,
 }
 

@@ -16,7 +16,7 @@ use super::scheduler::TrafficClass;
 use super::session::Pending;
 use super::session_timers::SessionTimers;
 use crate::slots::compute_next_slot;
-use crate::worker::{INGRESS_COUNT, TRUNK_WORKER, Transfer};
+use crate::worker::{INGRESS_COUNT, LineLevel, TRUNK_WORKER, Transfer};
 
 /// A watched relay is silent after this long with no datagram, which allows for one lost keep-alive.
 const SILENCE_TIMEOUT: Duration = KEEP_ALIVE_INTERVAL.saturating_mul(3);
@@ -33,15 +33,30 @@ const WATCH_LEASE: Duration = Duration::from_secs(1);
 const FRAME_REQUEST_DURATION: Duration = Duration::from_secs(1);
 /// A notice is repeated until the headset pings, in the headset's slot of this period.
 const NOTICE_PERIOD: Duration = Duration::from_millis(20);
-const MAX_NOTICE_COUNT: u8 = 5;
-/// The first notice to another site is padded to about what a headset gets in 60 ms, so that its
-/// delay shows whether the line can carry that headset.
+const MAX_NOTICE_COUNT: u8 = 8;
+/// The last notices follow this pause, in which the headsets that have moved would show a slow line.
+/// They end the wait of any headset that has mistaken its own delay for the line's.
+const LATE_NOTICE_COUNT: u8 = 3;
+const LATE_NOTICE_DELAY: Duration = Duration::from_millis(280);
+/// The second notice to another site is padded to about what a headset gets in 60 ms, so that the rise
+/// in delay shows whether the line can carry that headset. The first ones cross an empty line.
 const LINE_TEST_SIZE: u8 = 250;
 
 struct DormantSession {
     /// The primary and the standby that its latest ping named.
     relays: SmallVec<[NodeId; 2]>,
     remaining_notice_count: u8,
+    /// When the first notice after the relays' failure was due.
+    first_notice_at: Option<LocalTime>,
+}
+
+impl DormantSession {
+    /// A limited line carries only the notices that directly follow the failure.
+    fn has_due_notice(&self, is_line_limited: bool) -> bool {
+        let is_early =
+            self.first_notice_at.is_some() && self.remaining_notice_count > LATE_NOTICE_COUNT;
+        self.remaining_notice_count > 0 && (is_early || !is_line_limited)
+    }
 }
 
 struct Watch {
@@ -90,17 +105,33 @@ impl DormantTable {
         self.sessions.is_empty() && self.watches.is_empty()
     }
 
-    pub fn adopt_ping(&mut self, index: u32, ping: &Ping, own_node: NodeId) {
+    pub fn adopt_ping(&mut self, now: LocalTime, index: u32, ping: &Ping, own_node: NodeId) {
         self.remove_session(index);
         if ping.mode != SessionMode::Active {
             let relays = [ping.primary].into_iter().chain(ping.standby);
             self.insert_session(index, relays.filter(|node| *node != own_node).collect());
         }
+        // The pong is the first notice, and may be lost.
+        if self.has_lost_relays(index)
+            && let Some(session) = self.sessions.get_mut(&index)
+        {
+            session.remaining_notice_count = MAX_NOTICE_COUNT - 1;
+            self.notice_timers.set_deadline(index, Some(now + NOTICE_PERIOD));
+        }
+    }
+
+    /// Returns whether the datagram of `sent_at` was the first notice to the session with `index`.
+    pub fn is_first_notice(&self, index: u32, sent_at: LocalTime) -> bool {
+        let due_at = self.sessions.get(&index).and_then(|session| session.first_notice_at);
+        due_at.is_some_and(|time| (time..time + NOTICE_PERIOD).contains(&sent_at))
     }
 
     pub fn insert_session(&mut self, index: u32, relays: SmallVec<[NodeId; 2]>) {
         relays.iter().for_each(|node| *self.relay_counts.entry(*node).or_default() += 1);
-        self.sessions.insert(index, DormantSession { relays, remaining_notice_count: 0 });
+        self.sessions.insert(
+            index,
+            DormantSession { relays, remaining_notice_count: 0, first_notice_at: None },
+        );
     }
 
     pub fn remove_session(&mut self, index: u32) {
@@ -234,8 +265,8 @@ impl Forwarder {
             if relays.contains(&node) && relays.iter().all(|node| silent_relays.contains(node)) {
                 session.remaining_notice_count = MAX_NOTICE_COUNT;
                 let user = self.table.listeners[index as usize].user;
-                notice_timers
-                    .set_deadline(index, Some(compute_next_slot(now, user, NOTICE_PERIOD)));
+                session.first_notice_at = Some(compute_next_slot(now, user, NOTICE_PERIOD));
+                notice_timers.set_deadline(index, session.first_notice_at);
             }
         }
     }
@@ -246,17 +277,21 @@ impl Forwarder {
         }
         while let Some(index) = self.dormant.notice_timers.pop_due(now) {
             let has_lost_relays = self.dormant.has_lost_relays(index);
+            let site = self.table.listeners[index as usize].remote_site;
+            let is_line_limited = self.lines.get_level(site) > LineLevel::Clear;
             if let Some(session) = self.dormant.sessions.get_mut(&index)
                 && has_lost_relays
-                && session.remaining_notice_count > 0
+                && session.has_due_notice(is_line_limited)
             {
-                let is_first = session.remaining_notice_count == MAX_NOTICE_COUNT;
+                let is_second = session.remaining_notice_count == MAX_NOTICE_COUNT - 1;
                 session.remaining_notice_count -= 1;
-                self.dormant.notice_timers.set_deadline(index, Some(now + NOTICE_PERIOD));
+                let is_pause = session.remaining_notice_count == LATE_NOTICE_COUNT;
+                let delay = if is_pause { LATE_NOTICE_DELAY } else { NOTICE_PERIOD };
+                self.dormant.notice_timers.set_deadline(index, Some(now + delay));
                 // The datagram's warning is the notice.
                 let listener = (index, &mut self.table.listeners[index as usize]);
                 let size =
-                    if is_first && listener.1.remote_site.is_some() { LINE_TEST_SIZE } else { 0 };
+                    if is_second && listener.1.remote_site.is_some() { LINE_TEST_SIZE } else { 0 };
                 let (class, record) = (TrafficClass::Signalling, Pending::KeepAlive(size));
                 self.counters.count_error(self.scheduler.push_record(now, class, listener, record));
             }

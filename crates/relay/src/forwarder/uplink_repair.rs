@@ -158,7 +158,10 @@ impl Forwarder {
         // The primary's crash takes longer to detect than a frame can wait. With loss or contention,
         // the radio is the far more likely cause, and the primary repairs that.
         let suspects_crash = !session.policy.has_slow_pings && session.policy.nack_count == 1;
-        if (is_responsible || suspects_crash) && !listener.pending.contains(&record) {
+        // Behind a line's queue every frame is overdue, and requests and repairs would prolong that.
+        let is_queued =
+            self.lines.find_line(listener.remote_site).is_some_and(|line| line.has_queue());
+        if (is_responsible || suspects_crash) && !is_queued && !listener.pending.contains(&record) {
             let class = TrafficClass::Signalling;
             self.counters.count_error(self.scheduler.push_record(
                 now,

@@ -1,7 +1,8 @@
 """A site loses both relays at 5% Wi-Fi loss. With `--drain`, one relay drains, and the other
 crashes 1 s later.
 
-Each of 6 trials measures each listener's longest gap. The control kills only one relay.
+Each of 6 trials measures each listener's longest gap. In every second one, the headsets stop for
+150 ms at the failure, as on a host that is short of CPU. The control kills only one relay.
 """
 
 import signal
@@ -45,7 +46,7 @@ def run_test(cluster, is_control):
         ],
     )
     first, second, starts = cluster.nodes["south-1"], cluster.nodes["south-2"], []
-    for _ in range(6):
+    for index in range(6):
         require(
             lambda: all(
                 {status["primary"], status["standby"]} == {"south-1", "south-2"}
@@ -59,6 +60,10 @@ def run_test(cluster, is_control):
             first.send_signal(signal.SIGTERM), first.process.wait(15), time.sleep(1)
         starts.append(time.time())
         [relay.kill_process() for relay in ([first] if is_control else [first, second])]
+        if index % 2:
+            [headset.process.send_signal(signal.SIGSTOP) for headset in headsets]
+            time.sleep(0.15)
+            [headset.process.send_signal(signal.SIGCONT) for headset in headsets]
         time.sleep(6)
         [relay.start_process() for relay in ([first] if is_control else [first, second])]
     gaps_s = [0] * len(starts)

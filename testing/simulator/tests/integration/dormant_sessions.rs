@@ -1,6 +1,7 @@
 //! The scenarios in which several relays fail together, at an eighth of their size.
 
 use quayvox_harness::Report;
+use rayon::prelude::*;
 
 use crate::support::run_scenario;
 
@@ -73,4 +74,82 @@ fn a_relay_that_is_cut_off_from_the_others_draws_no_headset() {
     assert_silence(&report, 200.0);
     // Only the third of the site whose primary it is may leave it.
     assert!(report.failover_count <= 80, "{}", report.format_summary());
+}
+
+/// Passes the report of each of `seed_count` seeds to `check`.
+fn check_seeds(
+    name: &str,
+    seed_count: u64,
+    overrides: &[&str],
+    check: impl Fn(&Report) -> bool + Sync,
+) {
+    (1..=seed_count).into_par_iter().for_each(|seed| {
+        let report = run_scenario(name, &[overrides, &[&format!("seed={seed}")]].concat());
+        assert!(check(&report), "{}", report.format_summary());
+    });
+}
+
+#[test]
+fn a_site_with_delayed_wifi_falls_back_within_1_s() {
+    for (at_s, for_s) in [(1.9, 0.3), (1.0, 9.0)] {
+        let events = format!(
+            "events=[{{at_s=2, action='kill_relay', site=0}}, {{at_s=2, action='kill_relay', site=0}}, \
+             {{at_s={at_s}, action='set_network', link='wifi', site=0, for_s={for_s}, \
+             delay_median_ms=50, delay_p99_ms=60}}]"
+        );
+        let overrides = ["warm_up_s=3", "duration_s=7", "network.wan.capacity_mbit_s=0", &events];
+        check_seeds("wan-fallback", 4, &overrides, |report| {
+            report.silence_ms.unwrap().max <= 1000.0
+        });
+    }
+}
+
+#[test]
+fn a_lift_resumes_within_1_s_when_a_site_on_a_slow_line_loses_both_relays() {
+    check_seeds("wan-fallback", 24, &["warm_up_s=3", "duration_s=10"], |report| {
+        let lift = report.groups.iter().find(|group| group.name == "lift").unwrap();
+        lift.silence_ms.unwrap().max <= 1000.0
+    });
+}
+
+#[test]
+fn audio_resumes_within_1_s_of_a_relays_restart_that_follows_a_queue() {
+    let overrides = [
+        "duration_s=6",
+        "cluster.sites=1",
+        "cluster.relays_per_site=1",
+        "channel_groups.0.cross_site_percent=0",
+        "events=[{at_s=1, action='set_network', link='wifi', for_s=1, delay_median_ms=40, delay_p99_ms=60}, \
+         {at_s=2, action='kill_relay', site=0, for_s=1}]",
+    ];
+    check_seeds("slow-relay", 8, &overrides, |report| {
+        report.timeline[4].played_percent.unwrap() >= 99.0
+    });
+}
+
+#[test]
+fn headsets_that_start_together_with_their_relays_need_no_retry() {
+    let relay = "{at_s=1, action='kill_relay', site=0, for_s=2, disk='rebooted'}";
+    let headsets = "{at_s=1, action='restart_headsets', site=0, count=171, for_s=2}";
+    let report = run_events("power-return", &[relay, relay, headsets].join(", "));
+    assert!(
+        report.silence_ms.is_none_or(|silence| silence.max <= 300.0),
+        "{}",
+        report.format_summary()
+    );
+}
+
+/// With no control majority, the relays of two sites restart without their data, and refuse.
+#[test]
+fn relays_that_refuse_do_not_delay_the_fallback_to_a_third_site() {
+    let overrides = [
+        "duration_s=8",
+        "cluster.sites=3",
+        "cluster.relays_per_site=1",
+        "channel_groups.0.cross_site_percent=0",
+        "events=[{at_s=0.5, action='kill_control', count=3}, \
+         {at_s=2, action='kill_relay', site=0, for_s=0.2, disk='empty'}, \
+         {at_s=2, action='kill_relay', site=1, for_s=0.2, disk='corrupt'}]",
+    ];
+    check_seeds("slow-relay", 8, &overrides, |report| report.silence_ms.unwrap().max <= 1000.0);
 }

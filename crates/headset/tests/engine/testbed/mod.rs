@@ -58,6 +58,8 @@ pub struct Testbed {
     pub lagging_relay: Option<usize>,
     /// This relay does not run, and its datagrams queue.
     pub paused_relay: Option<usize>,
+    /// No headset's handshake with this relay completes.
+    pub black_hole_relay: Option<usize>,
     /// The voice datagrams sent over Wi-Fi, in both directions.
     pub datagram_count: u64,
     /// The evacuations and roll calls that the control node has received.
@@ -130,6 +132,7 @@ impl Testbed {
             relays_per_site,
             lagging_relay: None,
             paused_relay: None,
+            black_hole_relay: None,
             datagram_count: 0,
             evacuation_messages: Vec::new(),
             control: Control::new(

@@ -284,7 +284,11 @@ impl Testbed {
         for (initiator, acceptor, started_at) in std::mem::take(&mut self.handshakes) {
             let delay = self
                 .get_message_delay(initiator, acceptor)
-                .and(self.get_message_delay(acceptor, initiator));
+                .and(self.get_message_delay(acceptor, initiator))
+                .filter(|_| {
+                    !matches!(initiator, Host::Client(_))
+                        || self.black_hole_relay.map(Host::Relay) != Some(acceptor)
+                });
             if delay.is_some_and(|delay| started_at + 2 * delay <= now) {
                 self.open_connection(initiator, acceptor);
             } else if started_at + CONNECT_TIMEOUT <= now {

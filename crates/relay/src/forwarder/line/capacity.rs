@@ -20,6 +20,8 @@ const MIN_GRADIENT: f32 = 0.04;
 const MAX_RATE_WINDOW: Duration = Duration::from_millis(250);
 /// The share that a standing queue is assumed to drop, if no loss is reported.
 const ASSUMED_LOSS: f32 = 0.15;
+/// Replaces it above `MAX_TOLERATED_DELAY`.
+const ASSUMED_OVERFLOW_LOSS: f32 = 0.4;
 /// A full line delivers the same rate whatever it is offered. Below this share of an earlier
 /// estimate, the delay and the loss have another cause.
 const MIN_DELIVERY_RATIO: f32 = 0.6;
@@ -346,18 +348,22 @@ impl CapacityEstimator {
         let awaits_loss = latest.has_loss_reports && latest.excess_loss.is_none() && !is_expected;
         let is_growing = growth > latest.allowance.as_secs_f32();
         let loss = latest.excess_loss.filter(|loss| *loss > 0.0);
-        if duration
-            < MIN_TREND_DURATION
-                * if is_growing || is_expected || loss.is_some() || !latest.has_loss_reports {
-                    1
-                } else {
-                    2
-                }
+        // Headsets report neither loss nor often, and speech is already late behind such a queue.
+        let is_overflowing =
+            !latest.has_loss_reports && latest.queueing_delay > MAX_TOLERATED_DELAY;
+        if !is_overflowing
+            && duration
+                < MIN_TREND_DURATION
+                    * if is_growing || is_expected || loss.is_some() || !latest.has_loss_reports {
+                        1
+                    } else {
+                        2
+                    }
             || awaits_loss && !is_growing
         {
             return false;
         }
-        let gradient = growth / duration.as_secs_f32();
+        let gradient = if is_overflowing { 0.0 } else { growth / duration.as_secs_f32() };
         if gradient < -MIN_GRADIENT && latest.lossy_window_count == 0 {
             episode.reference = Some(latest);
             return false;
@@ -389,7 +395,11 @@ impl CapacityEstimator {
         else {
             return false;
         };
-        let assumed_loss = if latest.has_loss_reports || is_growing { 0.0 } else { ASSUMED_LOSS };
+        let assumed_loss = match latest.has_loss_reports || is_growing {
+            _ if is_overflowing => ASSUMED_OVERFLOW_LOSS,
+            true => 0.0,
+            false => ASSUMED_LOSS,
+        };
         let delivered_rate =
             rate * (1.0 - loss.unwrap_or(assumed_loss)) / (1.0 + gradient.max(0.0));
         // The first loss is also that of other senders, which have not reacted yet.

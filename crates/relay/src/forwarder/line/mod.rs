@@ -80,6 +80,11 @@ impl Line {
         self.estimator.level
     }
 
+    /// Returns whether the latest sample met a queue. It needs no estimate of the capacity.
+    pub fn has_queue(&self) -> bool {
+        self.estimator.observer.is_latest_queued()
+    }
+
     /// Returns the time before which the paths' least transit times are void.
     pub fn get_rebase_time(&self) -> LocalTime {
         self.estimator.rebased_at

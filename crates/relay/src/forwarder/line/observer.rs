@@ -103,6 +103,10 @@ impl LineObserver {
             .min(MAX_ASSUMED_JITTER)
     }
 
+    pub fn is_latest_queued(&self) -> bool {
+        self.estimator.get_latest_excess_delay() > MAX_HEADSET_ALLOWANCE
+    }
+
     /// Disregards what the datagrams before `now` have met.
     pub fn restart_observation(&mut self, now: LocalTime) {
         (self.started_at, self.sample_count) = (now, 0);

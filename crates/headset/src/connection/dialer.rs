@@ -1,24 +1,23 @@
-//! Decides which sessions the headset lacks. With no working session, it searches at once and until
-//! it succeeds. Any other search waits for the headset's *turn*, so that the handshakes of a cell
-//! and of a site are spread out.
+//! Decides which sessions the headset lacks, and takes the first usable relay for one. With no working
+//! session, it probes at once and until it succeeds. Otherwise it waits for the headset's *turn*, so
+//! that the handshakes of a cell and of a site are spread out.
 
 use std::time::Duration;
 
-use quayvox_protocol::datagram::SessionMode;
+use quayvox_protocol::datagram::{LinkIndex, SessionMode};
 use quayvox_protocol::time::LocalTime;
-use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, NodeId};
+use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, Node, NodeId};
 use smallvec::SmallVec;
 
 use super::path::PING_INTERVAL;
-use super::relay_table::{Attempt, ROUND_INTERVAL, Relay};
-use super::search::{Candidates, MAX_ATTEMPT_COUNT, Search};
+use super::relay_table::{Attempt, MAX_ATTEMPT_COUNT, ROUND_INTERVAL, Relay, Usability};
 use super::session::SUSPICION_TIMEOUT;
 use super::{Connections, RelaySession};
 use crate::outputs::Outputs;
 use crate::repair::{CongestionLevel, LineUse};
 
 /// A primary and a standby.
-pub(super) const ACTIVE_SESSION_COUNT: usize = 2;
+const ACTIVE_SESSION_COUNT: usize = 2;
 /// With the dormant ones, at the headset's site. The fourth relay is the first spare, if any.
 const LOCAL_SESSION_COUNT: usize = MIN_ACTIVE_RELAY_COUNT + 1;
 /// After a fallback, the relay has found a limited line within this time.
@@ -32,6 +31,14 @@ const CELL_HEADSET_COUNTS: [u32; 2] = [5, 40];
 const RELAY_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(2);
 /// On a congested link, only a missing active session is dialled, in one of this many turns.
 const CONGESTED_TURN_COUNT: u64 = 4;
+/// On a contended link, a short silence is more likely collisions, which probes would add to.
+const CONTENDED_PROBE_DELAY: Duration = Duration::from_millis(250);
+/// A starting headset waits this long for its first relay before it dials the second, and as long
+/// again before it takes that as its primary.
+pub(super) const RACE_DELAY: Duration = Duration::from_millis(30);
+
+/// In order of preference.
+type Candidates = SmallVec<[(NodeId, SessionMode); 8]>;
 
 impl Connections {
     pub(super) fn has_live_session(&self, now: LocalTime) -> bool {
@@ -51,41 +58,91 @@ impl Connections {
     pub(super) fn start_connections(&mut self, now: LocalTime, outputs: &mut Outputs) -> LocalTime {
         self.close_expired_handshakes(now, outputs);
         let is_urgent = !self.has_service(now);
-        if self.is_searching() != is_urgent {
-            self.search = None;
+        if self.relays.is_urgent() != is_urgent {
+            self.relays.rounds = None;
             self.relays.forget_unanswered_probes();
         }
         let candidates = if is_urgent {
-            if self.search.is_none() {
-                self.start_urgent_search(now);
+            if self.relays.rounds.is_none() {
+                self.relays.forget_refusals();
+                let is_contended =
+                    self.link.was_contended && self.iter_active().any(RelaySession::may_answer);
+                self.relays.start_rounds(now, true, CONTENDED_PROBE_DELAY * is_contended.into());
             }
             self.list_replacements(now)
         } else {
             self.start_discovery(now, outputs);
-            let mut candidates = self.list_missing_sessions(now, outputs);
-            if self.get_primary().is_some_and(|primary| {
-                primary.site == self.sites.site && !primary.path.is_synchronized()
-            }) {
-                candidates.retain(|(_, mode)| *mode == SessionMode::Active);
-            }
+            let candidates = self.list_missing_sessions(now, outputs);
             if candidates.is_empty() {
-                (self.search, self.turn_at) = (None, None);
-            } else if self.search.is_none() {
+                (self.relays.rounds, self.turn_at) = (None, None);
+            } else if self.relays.rounds.is_none() {
                 self.start_turn(now, &candidates);
             }
             candidates
         };
-        self.continue_search(now, &candidates, outputs);
-        let stall_times =
-            self.relays.iter_attempts().filter_map(|(_, relay, _)| relay.get_stall_time());
-        let suspect = self
+        self.take_first_usable(now, &candidates, outputs);
+        let has_suspect = self
             .iter_active()
-            .find(|session| session.path.is_probing() && !session.path.is_silent(now));
-        let search_times = self.search.iter().flat_map(Search::get_deadlines);
-        let times =
-            stall_times.chain(search_times).chain(self.turn_at).chain([self.fallback_allowed_at]);
-        let times = times.chain(suspect.map(|_| now + ROUND_INTERVAL));
+            .any(|session| session.path.is_probing() && !session.path.is_silent(now));
+        let race_at = self.relays.rounds.map(|rounds| rounds.started_at + RACE_DELAY);
+        let suspect_at = has_suspect.then(|| now + ROUND_INTERVAL);
+        let times = [race_at, suspect_at, self.turn_at, Some(self.fallback_allowed_at)];
+        let times = self.relays.iter_deadlines().chain(times.into_iter().flatten());
         times.filter(|time| *time > now).fold(now + PING_INTERVAL, Ord::min)
+    }
+
+    /// Takes the first candidate that is usable, once those before it are down, or else sends due probes.
+    fn take_first_usable(
+        &mut self,
+        now: LocalTime,
+        candidates: &Candidates,
+        outputs: &mut Outputs,
+    ) {
+        let Some(rounds) = self.relays.rounds else { return };
+        // A starting headset needs its second relay anyway, so a lost datagram need not delay it.
+        let racer =
+            self.sites.ranked_relays.get(1).filter(|_| rounds.is_urgent && self.primary.is_none());
+        let may_race = now - rounds.started_at >= RACE_DELAY;
+        let may_answer = self.iter_active().any(RelaySession::may_answer);
+        let (mut targets, mut is_undecided) = (SmallVec::<[&Node; 8]>::new(), false);
+        for (index, &(node, mode)) in candidates.iter().enumerate() {
+            let (session, rank) = (self.find_session(node), self.sites.get_rank(node));
+            let is_needed =
+                !self.has_been_balanced && session.is_none() && rank < ACTIVE_SESSION_COUNT;
+            let ignores_queue = self.link.is_supervised || self.sites.ranked_relays.contains(&node);
+            let usability = self.relays.classify_relay(
+                now,
+                (node, session),
+                ignores_queue,
+                may_answer && !is_needed,
+            );
+            if usability == Usability::Usable && (!is_undecided || Some(&node) == racer && may_race)
+            {
+                let can_activate =
+                    rounds.is_urgent && session.is_some_and(RelaySession::can_activate);
+                drop(targets);
+                self.relays.rounds.take_if(|rounds| !rounds.is_urgent);
+                return match can_activate {
+                    true => self.activate_session(now, node, mode, outputs),
+                    false => self.start_attempt(now, node, mode, outputs),
+                };
+            } else if !matches!(usability, Usability::Pending | Usability::Unavailable) {
+                targets.push(&self.sites.topology.nodes[&node]);
+            }
+            if matches!(usability, Usability::Unavailable | Usability::Down) {
+                continue;
+            }
+            is_undecided |= rounds.is_urgent || usability != Usability::Deferred;
+            // The first round expects the preferred relay to answer, unless a relay has failed.
+            let probes_next = usability == Usability::Unknown
+                && (rounds.count > 0 || rounds.is_urgent && self.primary.is_some());
+            if !probes_next && candidates.get(index + 1).is_none_or(|next| Some(&next.0) != racer) {
+                break;
+            }
+        }
+        let links =
+            if self.backup.is_some() { &LinkIndex::ALL } else { LinkIndex::First.as_slice() };
+        self.relays.send_round(now, (&mut targets, is_undecided), links, self.link.was_congested);
     }
 
     /// Returns the relays that could serve a headset with no service, in order of preference.
@@ -159,16 +216,16 @@ impl Connections {
                 if is_lost && !is_declined && candidates.iter().all(|(other, _)| *other != node) {
                     candidates.push((node, SessionMode::Dormant));
                 }
-                let is_unavailable = session.is_some_and(|session| session.is_draining);
-                // Behind an MTU black hole, a relay answers probes but no handshake.
-                let is_unreachable = relay.is_down() || relay.has_failed && relay.attempt.is_none();
-                free_count -= usize::from(!(is_unavailable || is_lost && is_unreachable));
+                free_count -= usize::from(relay.can_serve(now, session));
             }
         };
         add_dormant(&mut local_relays.iter().copied(), LOCAL_SESSION_COUNT);
         let remote_count = if working_count == 0 { MIN_ACTIVE_RELAY_COUNT } else { 1 };
         add_dormant(&mut { remote_relays }, remote_count);
-        if is_line_full || self.get_primary().is_none_or(|primary| !primary.accepts_dormant) {
+        let is_ready = |primary: &RelaySession| {
+            primary.accepts_dormant && (primary.path.is_synchronized() || self.has_been_balanced)
+        };
+        if is_line_full || !self.get_primary().is_some_and(is_ready) {
             candidates.retain(|(_, mode)| *mode != SessionMode::Dormant);
         }
         // A slow attachment at another site must not delay the return to this one.
@@ -240,7 +297,7 @@ impl Connections {
             .max(RELAY_HANDSHAKE_INTERVAL * site_count.min(30_000))
     }
 
-    /// Starts a search if the headset's turn has come.
+    /// Starts rounds of probes if the headset's turn has come.
     fn start_turn(&mut self, now: LocalTime, candidates: &Candidates) {
         let Some(primary) = self.get_primary() else { return };
         // Speech from another site is late.
@@ -272,7 +329,7 @@ impl Connections {
             let ignores_congestion = turn_index.is_multiple_of(CONGESTED_TURN_COUNT)
                 && candidates.iter().any(|(_, mode)| *mode == SessionMode::Active);
             if !is_busy && (is_starting || ignores_congestion || !self.link.is_congested()) {
-                self.search = Some(Search::new(now, false));
+                self.relays.start_rounds(now, false, Duration::ZERO);
             }
         }
         self.turn_at = Some(if turn_at <= now { next_turn } else { turn_at });

@@ -4,9 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use quayvox_protocol::datagram::{
-    ClockEcho, FRAME_DURATION, Opened, PeerTime, Record, SessionMode,
-};
+use quayvox_protocol::datagram::{ClockEcho, FRAME_DURATION, Opened, Record, SessionMode};
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::{NodeId, SiteId};
 use rand::RngExt;
@@ -27,7 +25,6 @@ const VERIFICATION_MARGIN: Duration = Duration::from_millis(20);
 /// The second notices to a site are as large as 60 ms of its speech, so the line can carry the headsets
 /// whose notices they delay by less than this. The others leave it to safety-critical crews at first.
 const MAX_LINE_TEST_DELAY: Duration = Duration::from_millis(20);
-/// It includes the late notices, which a relay sends only while it finds no slow line.
 const MAX_LINE_TEST_DURATION: Duration = Duration::from_secs(1);
 const FALLBACK_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
 /// How long a notice, or any other datagram, shows that a dormant session works.
@@ -37,7 +34,8 @@ const NOTICE_LIFETIME: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LineTest {
     started_at: LocalTime,
-    first_sent_at: PeerTime,
+    /// On the relay's clock. It sends later notices only while it finds no slow line.
+    late_from_micros: u64,
     /// The excess delay that the line does not cause.
     base_delay: Duration,
     /// Of the first notice, which tells the relay the same. The next ping takes it.
@@ -102,42 +100,25 @@ impl Connections {
     /// Sets `fallback_allowed_at` from a notice of another site. The first notice precedes the padded
     /// ones, so its delay is that of the Wi-Fi or of this host, and only a rise shows a slow line.
     fn test_line(&mut self, now: LocalTime, index: usize, opened: &Opened<'_>, is_padded: bool) {
-        self.record_timer_lateness(now);
         let RelaySession { link, line_test, .. } = &mut self.sessions[index];
         let delay = link.clock.estimate_excess_delay(now, opened.sent_at).unwrap_or_default();
         line_test.take_if(|test| now - test.started_at > MAX_LINE_TEST_DURATION);
-        let is_first = line_test.is_none();
+        let (is_first, sent_at_micros) = (line_test.is_none(), opened.sent_at.0);
         let is_baseline = is_first && !is_padded;
-        let test = line_test.get_or_insert_with(|| LineTest {
+        let local_delay = self.link.estimator.get_latest_excess_delay();
+        let echo = ClockEcho { sent_at_micros, received_at_micros: now.as_micros() };
+        let test = line_test.get_or_insert(LineTest {
             started_at: now,
-            first_sent_at: opened.sent_at,
-            base_delay: self
-                .link
-                .estimator
-                .get_latest_excess_delay()
-                .max(delay * is_baseline.into()),
-            echo: is_baseline.then_some(ClockEcho {
-                sent_at_micros: opened.sent_at.0,
-                received_at_micros: now.as_micros(),
-            }),
+            late_from_micros: sent_at_micros.saturating_add(NOTICE_LIFETIME.as_micros() as u64),
+            base_delay: local_delay.max(delay * is_baseline.into()),
+            echo: is_baseline.then_some(echo),
         });
-        let is_late_series =
-            Duration::from_micros(opened.sent_at.0.saturating_sub(test.first_sent_at.0))
-                > NOTICE_LIFETIME;
         let is_line_free = !is_baseline && delay <= test.base_delay + MAX_LINE_TEST_DELAY
-            || is_late_series && !opened.get_warning().is_line_full
-            || now - self.resumed_at < FRAME_DURATION;
+            || sent_at_micros > test.late_from_micros && !opened.get_warning().is_line_full;
         if is_line_free || self.link.is_supervised {
             self.fallback_allowed_at = now;
         } else if is_first {
             self.fallback_allowed_at = now + self.rng.random_range(FALLBACK_DELAYS);
-        }
-    }
-
-    /// Call it before `next_timeout` changes.
-    pub(super) fn record_timer_lateness(&mut self, now: LocalTime) {
-        if now - self.next_timeout > FRAME_DURATION {
-            self.resumed_at = now;
         }
     }
 

@@ -76,13 +76,11 @@ impl Connections {
                 .as_ref()
                 .filter(|backup| now < backup.carries_transport_until && !backup.is_lost);
             backup.map_or(active, |backup| backup.index).as_slice()
-        } else if let Some(link) =
-            self.relays.find_only_working_link().filter(|_| self.is_searching())
-        {
+        } else if let Some(link) = self.relays.find_only_working_link() {
             // A relay answers the copy that arrives first, even on a link that works only one way.
             link.as_slice()
         } else if self.get_lost_link().is_some()
-            && (self.iter_active().next().is_some() || self.is_searching())
+            && (self.iter_active().next().is_some() || self.relays.is_urgent())
         {
             // Pings or probes show when the lost link returns.
             active.as_slice()

@@ -1,9 +1,11 @@
 //! Sends the pings of all paths, and feeds their pongs and other datagrams to the estimates.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use quayvox_protocol::datagram::{
-    ClockEcho, Delivery, FRAME_DURATION, LinkIndex, Opened, Ping, Pong, Record, SessionMode,
+    ClockEcho, Delivery, FRAME_DURATION, LineProbe, LinkIndex, Opened, Ping, Pong, Record,
+    SessionMode,
 };
 use quayvox_protocol::time::LocalTime;
 use quayvox_routing::Revision;
@@ -204,6 +206,30 @@ impl Connections {
         self.last_pong_at = Some(now);
         self.next_timeout = now;
         routed_frame_count
+    }
+
+    /// A reply shows that the link works, so the sessions that it concerns are pinged again.
+    pub fn handle_line_probe(&mut self, now: LocalTime, source: SocketAddr, reply: LineProbe) {
+        let Some(node) = self.sites.find_relay(source).map(|relay| relay.id) else { return };
+        // Had the relays failed, a dormant session would probably have brought a notice.
+        let is_link_suspect = self.get_plan().level > CongestionLevel::Clear
+            || self.sessions.iter().any(RelaySession::can_activate);
+        let relay = (node, self.sessions.iter().find(|session| session.node == node));
+        let Some(is_in_grace) = self.relays.record_reply(now, relay, reply.token, is_link_suspect)
+        else {
+            return;
+        };
+        self.next_timeout = now;
+        // A slow line may have dropped the notices, which a pong repeats.
+        let needs_notice = self.link.is_supervised && self.relays.is_urgent();
+        for RelaySession { node: other, is_dormant, path, .. } in &mut self.sessions {
+            let is_due = *other == node && (path.is_silent(now) || *is_dormant && needs_notice);
+            if (is_due || is_in_grace && !*is_dormant)
+                && now - path.last_ping_at >= SUSPICION_TIMEOUT
+            {
+                path.verify(now, Duration::ZERO);
+            }
+        }
     }
 
     /// Alternates between the two relays. A lone relay gets both series of pings.

@@ -1,6 +1,6 @@
-//! What a headset knows of each relay apart from its session: whether it answers probes, and the
-//! state of the attempt to attach. No handshake starts before a probe has shown that its relay runs
-//! and that its path has no queue. See `journal/dormant-sessions.md`.
+//! Decides whether each relay is usable, from its session, its probes and its attempts to attach. No
+//! handshake starts before a probe has shown that its relay runs and that its path has no queue.
+//! Probes leave in *rounds*, while the headset lacks a session. See `journal/dormant-sessions.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -12,10 +12,19 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::{CONNECT_TIMEOUT, ConnectionId, VoiceKeys};
 use quayvox_routing::{Node, NodeId};
 
-/// The interval between the first rounds of probes.
+use super::RelaySession;
+
+pub(super) const MAX_ATTEMPT_COUNT: usize = 4;
+/// The interval between the first `FAST_ROUND_COUNT` rounds.
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(50);
+const FAST_ROUND_COUNT: u32 = MAX_UNANSWERED_COUNT + 2;
+/// Later rounds are half of the first value apart for each relay, within these limits.
+const SLOW_ROUND_INTERVALS: [Duration; 2] =
+    [Duration::from_millis(200), Duration::from_millis(500)];
+/// The most relays in one round. The others follow in later rounds.
+const MAX_ROUND_SIZE: usize = 16;
 /// A relay is down after this many unanswered probes in a row.
-pub(super) const MAX_UNANSWERED_COUNT: u32 = 3;
+const MAX_UNANSWERED_COUNT: u32 = 3;
 /// How long a reply shows that its relay and its link work.
 const REPLY_LIFETIME: Duration = Duration::from_millis(1600);
 /// A round trip this far above the relay's usual one shows a queue.
@@ -27,6 +36,26 @@ const CLEAR_REPLY_COUNT: u32 = 8;
 const MAX_BACKOFF_STEP_COUNT: u32 = 6;
 /// After this long with no connection, on a timely path and on any other, the next relay is tried too.
 const STALL_TIMEOUTS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(1500)];
+/// Once probes are answered, silent sessions have this long to answer too: if the relays have
+/// probably failed, and if the link may have, from which a whole cell may return together.
+const SESSION_GRACES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(300)];
+/// A silent session that its relay has not reset is replaced after this long.
+const RECONNECT_DELAY: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Usability {
+    /// Its attempt has stalled, it is in its retry delay, or its session has only just fallen silent.
+    Unavailable,
+    /// It does not answer, or its silent session may still be valid.
+    Down,
+    /// It has had too few probes to tell.
+    Unknown,
+    Pending,
+    /// It answers, but its path has a queue, or silent sessions may still answer.
+    Deferred,
+    /// It needs a handshake, unless it has a dormant session and the rounds are urgent.
+    Usable,
+}
 
 pub(super) struct Handshake {
     pub connection: ConnectionId,
@@ -56,12 +85,12 @@ pub(super) struct Relay {
     pub probed_at: LocalTime,
     unanswered_count: u32,
     /// When the latest answered probe was sent, and its round trip.
-    pub answered_probe_at: LocalTime,
+    answered_probe_at: LocalTime,
     round_trip: Duration,
     /// The least round trip, which rises slowly so that a longer route ends no service.
     usual_round_trip: Option<Duration>,
     /// The first reply since its session fell silent.
-    pub replying_since: Option<LocalTime>,
+    replying_since: Option<LocalTime>,
 }
 
 impl Relay {
@@ -70,7 +99,16 @@ impl Relay {
         self.unanswered_count >= MAX_UNANSWERED_COUNT
     }
 
-    pub fn has_queue(&self) -> bool {
+    /// Returns whether it has its `session`, or can be expected to give one. Behind an MTU black hole,
+    /// a relay answers probes but no handshake.
+    pub fn can_serve(&self, now: LocalTime, session: Option<&RelaySession>) -> bool {
+        let is_unreachable = self.is_down() || self.has_failed && self.attempt.is_none();
+        session.map_or(!is_unreachable, |session| {
+            !(session.is_draining || session.is_lost(now) && is_unreachable)
+        })
+    }
+
+    fn has_queue(&self) -> bool {
         self.usual_round_trip.is_some_and(|usual| self.round_trip > usual + MAX_EXCESS_DELAY)
     }
 
@@ -79,7 +117,7 @@ impl Relay {
     }
 
     /// Returns when its attempt stops holding back those to other relays.
-    pub fn get_stall_time(&self) -> Option<LocalTime> {
+    fn get_stall_time(&self) -> Option<LocalTime> {
         let attempt = self.attempt.as_ref()?;
         let is_slow = attempt.handshake.is_some() || !self.is_timely();
         Some(attempt.started_at + STALL_TIMEOUTS[usize::from(is_slow)])
@@ -90,9 +128,22 @@ impl Relay {
     }
 }
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct Rounds {
+    /// The headset has no working session.
+    pub is_urgent: bool,
+    pub started_at: LocalTime,
+    pub count: u32,
+    next_at: LocalTime,
+    /// The end of the grace that sessions got at the first reply since the link fell silent.
+    grace_end: Option<LocalTime>,
+    replied_at: LocalTime,
+}
+
 #[derive(Default)]
 pub(super) struct RelayTable {
     relays: BTreeMap<NodeId, Relay>,
+    pub rounds: Option<Rounds>,
     pending_probes: VecDeque<(SocketAddr, LinkIndex)>,
     /// The latest reply on each link.
     reply_times: [LocalTime; 2],
@@ -120,19 +171,104 @@ impl RelayTable {
 
     /// Returns the relay whose attempt uses `connection`.
     pub fn find_attempt(&self, connection: ConnectionId) -> Option<NodeId> {
-        let uses_connection = |handshake: &Handshake| handshake.connection == connection;
-        let mut attempts = self.iter_attempts();
-        Some(
-            attempts
-                .find(|(.., attempt)| attempt.handshake.as_ref().is_some_and(uses_connection))?
-                .0,
-        )
+        self.iter_attempts().find_map(|(node, _, attempt)| {
+            (attempt.handshake.as_ref()?.connection == connection).then_some(node)
+        })
     }
 
-    pub fn queue_probe(&mut self, now: LocalTime, node: &Node, links: &[LinkIndex]) {
-        let relay = self.edit_relay(node.id);
-        (relay.probed_at, relay.unanswered_count) = (now, relay.unanswered_count.saturating_add(1));
-        self.pending_probes.extend(links.iter().map(|link| (node.address, *link)));
+    pub fn iter_deadlines(&self) -> impl Iterator<Item = LocalTime> {
+        let stall_times = self.relays.values().filter_map(Relay::get_stall_time);
+        stall_times.chain(self.rounds.map(|rounds| rounds.next_at))
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.rounds.is_some_and(|rounds| rounds.is_urgent)
+    }
+
+    pub fn start_rounds(&mut self, now: LocalTime, is_urgent: bool, delay: Duration) {
+        let (started_at, next_at, replied_at) = (now, now + delay, now);
+        self.rounds =
+            Some(Rounds { is_urgent, started_at, next_at, replied_at, ..Rounds::default() });
+    }
+
+    /// `ignores_queue` applies to a dormant session. While `awaits_sessions`, silent ones get their grace.
+    pub fn classify_relay(
+        &self,
+        now: LocalTime,
+        (node, session): (NodeId, Option<&RelaySession>),
+        ignores_queue: bool,
+        awaits_sessions: bool,
+    ) -> Usability {
+        let (relay, rounds) = (self.get_relay(node), self.rounds.unwrap_or_default());
+        let can_activate = rounds.is_urgent && session.is_some_and(RelaySession::can_activate);
+        let active = session.filter(|session| !session.is_dormant);
+        let is_reset = active.is_some_and(|session| session.is_reset);
+        let get_silence = |session: &RelaySession| now - session.path.datagram_at;
+        // Pings already test such a relay, and probes would add to the collisions that may silence it.
+        let is_pinged = active.is_some_and(|s| s.may_answer() && get_silence(s) < RECONNECT_DELAY);
+        let has_replied = relay.answered_probe_at >= rounds.started_at && !relay.is_down();
+        if relay.is_pending(now) {
+            return Usability::Pending;
+        } else if !can_activate && (relay.attempt.is_some() || now < relay.retry_at) || is_pinged {
+            return Usability::Unavailable;
+        } else if !(has_replied || is_reset && rounds.count == 0) {
+            // Pings have already shown that a relay with an active session is silent.
+            let is_down = active.is_some()
+                || relay.is_down() && (rounds.is_urgent || now - relay.probed_at >= ROUND_INTERVAL);
+            return if is_down { Usability::Down } else { Usability::Unknown };
+        }
+        let has_ignored_pings = |session: &RelaySession| {
+            let since = relay.replying_since.filter(|since| *since > session.path.datagram_at);
+            get_silence(session) > RECONNECT_DELAY
+                && since.is_some_and(|since| now - since >= SESSION_GRACES[1])
+        };
+        if !can_activate && session.is_some_and(|old| !old.is_reset && !has_ignored_pings(old)) {
+            return Usability::Down;
+        }
+        let may_dial = !self.is_in_backoff(now) && self.iter_attempts().count() < MAX_ATTEMPT_COUNT;
+        let is_path_clear =
+            can_activate && ignores_queue || !relay.has_queue() && (can_activate || may_dial);
+        let is_in_grace = rounds.is_urgent
+            && awaits_sessions
+            && !is_reset
+            && rounds.grace_end.is_none_or(|time| rounds.replied_at < time);
+        if is_path_clear && !is_in_grace { Usability::Usable } else { Usability::Deferred }
+    }
+
+    /// Probes `targets` if a round is due. Rounds that are not urgent continue only while `is_undecided`.
+    pub fn send_round(
+        &mut self,
+        now: LocalTime,
+        (targets, is_undecided): (&mut [&Node], bool),
+        links: &[LinkIndex],
+        was_congested: bool,
+    ) {
+        let Some(mut rounds) = self.rounds.take_if(|rounds| rounds.next_at <= now) else { return };
+        if !(rounds.is_urgent
+            || rounds.count == 0
+            || is_undecided && rounds.count < FAST_ROUND_COUNT)
+        {
+            return;
+        }
+        let has_timely_reply = self.timely_reply_count > 0
+            && self.reply_times.iter().any(|time| now - *time < REPLY_LIFETIME);
+        // Probes would prolong a collapse.
+        let count =
+            targets.len().min(if was_congested && !has_timely_reply { 1 } else { MAX_ROUND_SIZE });
+        targets.sort_by_key(|node| self.get_relay(node.id).probed_at);
+        for node in &targets[..count] {
+            let relay = self.edit_relay(node.id);
+            (relay.probed_at, relay.unanswered_count) =
+                (now, relay.unanswered_count.saturating_add(1));
+            self.pending_probes.extend(links.iter().map(|link| (node.address, *link)));
+        }
+        rounds.count += 1;
+        let [min_interval, max_interval] = SLOW_ROUND_INTERVALS;
+        let is_fast =
+            rounds.count < FAST_ROUND_COUNT || has_timely_reply && rounds.grace_end >= Some(now);
+        let slow_interval = (min_interval / 2 * count as u32).clamp(min_interval, max_interval);
+        rounds.next_at = now + if is_fast { ROUND_INTERVAL } else { slow_interval };
+        self.rounds = Some(rounds);
     }
 
     /// The token is the send time, with the link in its lowest bit.
@@ -144,25 +280,50 @@ impl RelayTable {
         Some(Transmit { destination, length: datagram.len() })
     }
 
-    /// Returns false for a reply to no probe, a copy, or one that a later probe's has overtaken.
-    pub fn record_reply(&mut self, now: LocalTime, node: NodeId, token: u32) -> bool {
+    /// Returns whether silent sessions are in their grace. Returns `None` for a reply to no probe, a
+    /// copy, or one that a later probe's has overtaken.
+    pub fn record_reply(
+        &mut self,
+        now: LocalTime,
+        (node, session): (NodeId, Option<&RelaySession>),
+        token: u32,
+        is_link_suspect: bool,
+    ) -> Option<bool> {
         let micros = (now.as_micros() as u32 | 1).wrapping_sub(token | 1);
         let round_trip = Duration::from_micros(micros.into());
-        let Some(relay) = self.relays.get_mut(&node).filter(|_| round_trip < CONNECT_TIMEOUT)
-        else {
-            return false;
-        };
+        let relay = self.relays.get_mut(&node).filter(|_| round_trip < CONNECT_TIMEOUT)?;
         self.reply_times[token as usize & 1] = now;
         let sent_at = now - round_trip + Duration::from_micros(1);
         if sent_at < relay.answered_probe_at + ROUND_INTERVAL / 2 {
-            return false;
+            return None;
         }
         let usual = relay.usual_round_trip.map_or(round_trip, |usual| (usual * 7 + round_trip) / 8);
         relay.usual_round_trip = Some(usual.min(round_trip));
         (relay.answered_probe_at, relay.round_trip) = (sent_at, round_trip);
         relay.unanswered_count = 0;
+        if let Some(RelaySession { path, .. }) = session.filter(|s| s.path.is_silent(now)) {
+            let since = relay.replying_since.filter(|since| *since >= path.datagram_at);
+            relay.replying_since = since.or(Some(now));
+        }
         self.timely_reply_count = if relay.is_timely() { self.timely_reply_count + 1 } else { 0 };
-        true
+        let Some(rounds) = self.rounds.as_mut().filter(|rounds| rounds.is_urgent) else {
+            return Some(false);
+        };
+        let pause = now - std::mem::replace(&mut rounds.replied_at, now);
+        if pause > SLOW_ROUND_INTERVALS[1] + ROUND_INTERVAL * 2
+            || rounds.grace_end.is_none() && rounds.count > MAX_UNANSWERED_COUNT
+        {
+            // The link has returned from an outage.
+            (rounds.count, rounds.next_at) = (1, now + ROUND_INTERVAL);
+            rounds.grace_end = Some(now + SESSION_GRACES[1]);
+            self.forget_unanswered_probes();
+            return Some(true);
+        }
+        Some(
+            now < *rounds
+                .grace_end
+                .get_or_insert(now + SESSION_GRACES[usize::from(is_link_suspect)]),
+        )
     }
 
     /// A reset shows that the relay runs, as a reply does.
@@ -186,11 +347,11 @@ impl RelayTable {
         }
     }
 
-    /// Returns the link on which the latest probes were answered, if only one was.
+    /// Returns the link on which the latest urgent probes were answered, if only one was.
     pub fn find_only_working_link(&self) -> Option<LinkIndex> {
         let probed_at = self.relays.values().map(|relay| relay.probed_at).max()?;
         let [first, second] = self.reply_times.map(|time| probed_at - time < REPLY_LIFETIME);
-        (first != second).then(|| LinkIndex::ALL[usize::from(second)])
+        (first != second && self.is_urgent()).then(|| LinkIndex::ALL[usize::from(second)])
     }
 
     /// A handshake that times out although its relay answers shows a collapsed cell or a full line.
@@ -208,9 +369,5 @@ impl RelayTable {
 
     pub fn is_in_backoff(&self, now: LocalTime) -> bool {
         now < self.backoff_until && self.timely_reply_count < CLEAR_REPLY_COUNT
-    }
-
-    pub fn has_timely_reply(&self, now: LocalTime) -> bool {
-        self.timely_reply_count > 0 && self.reply_times.iter().any(|at| now - *at < REPLY_LIFETIME)
     }
 }

@@ -8,6 +8,7 @@ use quayvox_protocol::time::LocalTime;
 use quayvox_routing::NodeId;
 use rand::RngExt;
 
+use super::dialer::RACE_DELAY;
 use super::{Connections, RelaySession};
 use crate::Event;
 use crate::outputs::Outputs;
@@ -73,6 +74,16 @@ impl Connections {
         self.find_best_session(now, excluded)
             .filter(|best| current.is_none_or(|current| self.should_replace(now, current, best)))
             .or(current)
+    }
+
+    /// Returns whether the first relay in rendezvous order is about to become live.
+    fn is_first_choice_pending(&self, now: LocalTime) -> bool {
+        let is_overdue = self.iter_active().any(|session| now - session.attached_at > RACE_DELAY);
+        let first_choice = self.sites.ranked_relays.first().filter(|_| !is_overdue);
+        first_choice.is_some_and(|&node| match self.find_session(node) {
+            Some(session) => session.is_working(now) && !session.path.is_live(now),
+            None => self.relays.get_relay(node).is_pending(now),
+        })
     }
 
     pub(super) fn is_rebalancing(&self, now: LocalTime) -> bool {

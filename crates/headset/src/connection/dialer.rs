@@ -329,7 +329,9 @@ impl Connections {
             let ignores_congestion = turn_index.is_multiple_of(CONGESTED_TURN_COUNT)
                 && candidates.iter().any(|(_, mode)| *mode == SessionMode::Active);
             if !is_busy && (is_starting || ignores_congestion || !self.link.is_congested()) {
-                self.relays.start_rounds(now, false, Duration::ZERO);
+                // The replies to a starting headset's first probes still count.
+                let started_at = now - ROUND_INTERVAL * 2 * is_starting.into();
+                self.relays.start_rounds(started_at, false, Duration::ZERO);
             }
         }
         self.turn_at = Some(if turn_at <= now { next_turn } else { turn_at });

@@ -13,6 +13,7 @@ use quayvox_routing::{MIN_ACTIVE_RELAY_COUNT, NodeId, Revision};
 use rand::RngExt;
 
 use super::relay_table::{Attempt, Handshake};
+use super::session::SUSPICION_TIMEOUT;
 use super::{Connections, RelaySession, send_message};
 use crate::Event;
 use crate::outputs::Outputs;
@@ -238,7 +239,10 @@ impl Connections {
 
     pub fn handle_reset(&mut self, now: LocalTime, source: SocketAddr) {
         for session in self.sessions.iter_mut().filter(|session| session.address == source) {
-            if !std::mem::replace(&mut session.is_reset, true) {
+            // So soon, it may answer a ping of the session that this one has replaced.
+            if now - session.connected_at >= SUSPICION_TIMEOUT
+                && !std::mem::replace(&mut session.is_reset, true)
+            {
                 session.path.request_ping(now);
                 self.relays.record_reset(now, session.node);
                 self.next_timeout = now;

@@ -309,6 +309,17 @@ impl Forwarder {
         let is_isolated = !trunks.is_empty() && !trunks.iter().any(|(_, trunk)| trunk.is_up());
         if std::mem::replace(&mut self.liveness.has_lost_mesh, has_lost_mesh) != has_lost_mesh {
             self.trunks.queue_heartbeats(now, |trunk| trunk.remote_site.is_some());
+            // The fault may be this relay's own, and an idle trunk would hide that for over a second.
+            for index in 0..self.trunks.trunks.capacity() * usize::from(has_lost_mesh) {
+                if self
+                    .trunks
+                    .trunks
+                    .get(index)
+                    .is_some_and(|trunk| trunk.remote_site.is_some() && trunk.is_up())
+                {
+                    self.trunks.monitor_trunk(now, index);
+                }
+            }
         }
         if std::mem::replace(&mut self.partners.is_isolated, is_isolated) != is_isolated {
             self.broadcast_transfer(Transfer::Isolation(is_isolated));

@@ -59,6 +59,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [One load level, and overload in the simulator](load-level.md)
 - [Background traffic at 1,000 relays](relay-scale.md)
 - [Active relays and spares](spare-relays.md)
+- [Rooms](rooms.md)
 - [Which relays get a frame](trunk-interest.md)
 - [The talker limit, and duplicate credentials](talker-limit.md)
 - [Thousands of handshakes at once](connection-storm.md)
@@ -85,6 +86,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [A drain on shared access points](drain-on-cells.md)
 - [Dormant sessions, or keys that relays pass on](failover-sessions-or-keys.md)
 - [Failover with no handshake](dormant-sessions.md)
+- [A slow line or a late headset, and the other slow failovers](fallback-line-test.md)
 - [Whether the link or the CPU allows each missed target](capacity-limits.md)
 - [Stale NAT entries](stale-nat-entries.md)
 

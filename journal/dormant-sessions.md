@@ -101,10 +101,8 @@ On real processes, over 150 s, an idle headset sends 3.36 datagrams a second wit
 
 - A headset that started, or whose relay restarted, less than a few turns ago has no dormant session yet, and needs a search and a handshake: about 0.5 s.
 - A relay that loses only its headsets causes no notice. Nor does a line that is already limited. The search then takes 0.5 to 0.8 s.
-- A headset takes any notice that is over 40 ms late for a full line, and waits for 0.5 to 3 s. That is the likely cause of gaps of 1.5 to 3.6 s on an overloaded host:
-  with the headsets stopped for 150 ms at the failure, 1 of 4 trials took 2.8 s. A timely reply to a line probe should end the wait.
 - For 60 s after a relay's stall, its notice takes 160 ms, not 60.
-- `drain-crash` is within 200 ms in 17 of 24 seeds, and takes up to 360 ms.
+- [A later entry](fallback-line-test.md) has the fallback of a late headset, and `drain-crash`.
 - With over 32 active relays at other sites, a survivor lacks trunks to some, and their speech resumes after 0.3 to 0.5 s.
 
 ## The link alarm after a short roam

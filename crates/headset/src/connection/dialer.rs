@@ -74,7 +74,7 @@ impl Connections {
             self.start_discovery(now, outputs);
             let candidates = self.list_missing_sessions(now, outputs);
             if candidates.is_empty() {
-                (self.relays.rounds, self.turn_at) = (None, None);
+                (self.relays.rounds, self.relays.turn_at) = (None, None);
             } else if self.relays.rounds.is_none() {
                 self.start_turn(now, &candidates);
             }
@@ -86,7 +86,8 @@ impl Connections {
             .any(|session| session.path.is_probing() && !session.path.is_silent(now));
         let race_at = self.relays.rounds.map(|rounds| rounds.started_at + RACE_DELAY);
         let suspect_at = has_suspect.then(|| now + ROUND_INTERVAL);
-        let times = [race_at, suspect_at, self.turn_at, Some(self.fallback_allowed_at)];
+        let times =
+            [race_at, suspect_at, self.relays.turn_at, Some(self.relays.fallback_allowed_at)];
         let times = self.relays.iter_deadlines().chain(times.into_iter().flatten());
         times.filter(|time| *time > now).fold(now + PING_INTERVAL, Ord::min)
     }
@@ -152,9 +153,11 @@ impl Connections {
         // At a cold start all relays refuse at first, and the spares and other sites are no better.
         let nodes = self.sites.all_relays.iter().copied().filter(|node| {
             match local_relays.iter().position(|local| local == node) {
-                Some(rank) => rank < MIN_ACTIVE_RELAY_COUNT || now >= self.spares_allowed_at,
-                None if is_starting => self.enrolment_deadline.is_none_or(|time| now >= time),
-                None => now >= self.fallback_allowed_at,
+                Some(rank) => rank < MIN_ACTIVE_RELAY_COUNT || now >= self.relays.spares_allowed_at,
+                None if is_starting => {
+                    self.relays.enrolment_deadline.is_none_or(|time| now >= time)
+                }
+                None => now >= self.relays.fallback_allowed_at,
             }
         });
         let is_answering_drain = |node: &NodeId| {
@@ -165,13 +168,9 @@ impl Connections {
         let nodes = nodes.filter(|node| !is_answering_drain(node));
         let mut candidates = Candidates::from_iter(nodes.map(|node| (node, SessionMode::Active)));
         candidates.sort_by_key(|(node, _)| {
-            let session = self.find_session(*node);
+            let can_activate = self.find_session(*node).is_some_and(RelaySession::can_activate);
             let relay = &self.sites.topology.nodes[node];
-            (
-                relay.draining,
-                relay.site != self.sites.site,
-                !session.is_some_and(RelaySession::can_activate),
-            )
+            (relay.draining, relay.site != self.sites.site, !can_activate)
         });
         candidates
     }
@@ -201,9 +200,9 @@ impl Connections {
             && is_line_tested
             && (self.link.is_supervised || !is_line_full)
         {
-            self.fill_roles(now, &self.sites.rank_serving_relays(), &mut candidates, outputs);
+            let relays = self.sites.rank_relays(self.sites.serving_site);
+            self.fill_roles(now, &relays, &mut candidates, outputs);
         }
-        let remote_relays = self.sites.iter_fallback_relays();
         let mut kept_relays = SmallVec::<[NodeId; 8]>::new();
         let mut add_dormant = |relays: &mut dyn Iterator<Item = NodeId>, mut free_count: usize| {
             while free_count > 0
@@ -221,7 +220,7 @@ impl Connections {
         };
         add_dormant(&mut local_relays.iter().copied(), LOCAL_SESSION_COUNT);
         let remote_count = if working_count == 0 { MIN_ACTIVE_RELAY_COUNT } else { 1 };
-        add_dormant(&mut { remote_relays }, remote_count);
+        add_dormant(&mut self.sites.iter_fallback_relays(), remote_count);
         let is_ready = |primary: &RelaySession| {
             primary.accepts_dormant && (primary.path.is_synchronized() || self.has_been_balanced)
         };
@@ -229,7 +228,7 @@ impl Connections {
             candidates.retain(|(_, mode)| *mode != SessionMode::Dormant);
         }
         // A slow attachment at another site must not delay the return to this one.
-        if working_count == 0 && now < self.rests_until {
+        if working_count == 0 && now < self.relays.rests_until {
             candidates.retain(|(node, _)| local_relays.contains(node));
         }
         // A drained relay of the site is the last resort.
@@ -265,22 +264,22 @@ impl Connections {
         let (mut relays, mut missing) = (relays.to_vec(), Candidates::new());
         relays.sort_by_key(|node| self.sites.share_room(self.primary, *node));
         for node in relays {
-            match self.find_session(node) {
-                _ if working_count >= ACTIVE_SESSION_COUNT => return working_count,
-                Some(session) if session.is_draining && !session.is_lost(now) => {}
-                Some(session) if session.is_dormant && !session.is_lost(now) => {
+            let is_spare = self.sites.get_rank(node) >= MIN_ACTIVE_RELAY_COUNT;
+            match self.find_session(node).filter(|session| !session.is_lost(now)) {
+                Some(session) if session.is_dormant && !session.is_draining => {
                     self.activate_session(now, node, SessionMode::Active, outputs);
                     working_count += 1;
                 }
-                Some(session) if !session.is_lost(now) => {}
-                _ if self.sites.get_rank(node) >= MIN_ACTIVE_RELAY_COUNT
-                    && now < self.spares_allowed_at => {}
-                _ => missing.push((node, SessionMode::Active)),
+                None if !is_spare || now >= self.relays.spares_allowed_at => {
+                    missing.push((node, SessionMode::Active))
+                }
+                _ => {}
+            }
+            if working_count >= ACTIVE_SESSION_COUNT {
+                return working_count;
             }
         }
-        if working_count < ACTIVE_SESSION_COUNT {
-            candidates.extend(missing);
-        }
+        candidates.extend(missing);
         working_count
     }
 
@@ -306,11 +305,9 @@ impl Connections {
         if !(is_fallback || needs_first_standby || primary.path.is_synchronized()) {
             return;
         }
-        let period = match (is_fallback, self.get_plan().level) {
-            (true, _) => self.compute_turn_period() / 3,
-            (false, CongestionLevel::Clear) => self.compute_turn_period(),
-            (false, _) => self.compute_turn_period() * 2,
-        };
+        let is_clear = self.get_plan().level == CongestionLevel::Clear;
+        let period = self.compute_turn_period();
+        let period = if is_fallback { period / 3 } else { period * (2 - u32::from(is_clear)) };
         let period = period.as_micros() as u64;
         let phase = self.ping_phase_micros * period / (2 * PING_INTERVAL.as_micros() as u64);
         let next_turn = now + Duration::from_micros(period - (now.as_micros() + phase) % period);
@@ -322,8 +319,8 @@ impl Connections {
                     && relay.probed_at < primary.attached_at
                     && relay.attempt.is_none()
             });
-        let turn_at = self.turn_at.map_or(next_turn, |time| time.min(next_turn));
-        if (turn_at <= now || is_starting) && (is_fallback || now >= self.rests_until) {
+        let turn_at = self.relays.turn_at.map_or(next_turn, |time| time.min(next_turn));
+        if (turn_at <= now || is_starting) && (is_fallback || now >= self.relays.rests_until) {
             let is_busy = self.relays.iter_attempts().any(|(_, relay, _)| relay.is_pending(now));
             let turn_index = (now.as_micros() + phase) / period + self.ping_phase_micros;
             let ignores_congestion = turn_index.is_multiple_of(CONGESTED_TURN_COUNT)
@@ -334,7 +331,7 @@ impl Connections {
                 self.relays.start_rounds(started_at, false, Duration::ZERO);
             }
         }
-        self.turn_at = Some(if turn_at <= now { next_turn } else { turn_at });
+        self.relays.turn_at = Some(if turn_at <= now { next_turn } else { turn_at });
     }
 
     /// Measures another site, or exchanges alerts with it.
@@ -350,16 +347,14 @@ impl Connections {
             return;
         }
         let Some(node) = self.sites.discovery_queue.pop() else { return };
-        match (self.find_session(node), &self.relays.get_relay(node).attempt) {
-            (Some(session), _) if session.can_activate() => {
-                self.activate_session(now, node, SessionMode::Discovery, outputs)
-            }
-            (_, Some(attempt)) if attempt.mode == SessionMode::Dormant => {
-                self.sites.discovery_queue.insert(0, node)
-            }
-            (Some(session), _) if !session.is_dormant => {}
-            (_, None) => self.start_attempt(now, node, SessionMode::Discovery, outputs),
-            (_, Some(_)) => {}
+        let attempt_mode = self.relays.get_relay(node).attempt.as_ref().map(|attempt| attempt.mode);
+        let session = self.find_session(node);
+        if session.is_some_and(RelaySession::can_activate) {
+            self.activate_session(now, node, SessionMode::Discovery, outputs);
+        } else if attempt_mode == Some(SessionMode::Dormant) {
+            self.sites.discovery_queue.insert(0, node);
+        } else if attempt_mode.is_none() && session.is_none_or(|session| session.is_dormant) {
+            self.start_attempt(now, node, SessionMode::Discovery, outputs);
         }
     }
 }

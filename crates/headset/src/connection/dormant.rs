@@ -116,9 +116,9 @@ impl Connections {
         let is_line_free = !is_baseline && delay <= test.base_delay + MAX_LINE_TEST_DELAY
             || sent_at_micros > test.late_from_micros && !opened.get_warning().is_line_full;
         if is_line_free || self.link.is_supervised {
-            self.fallback_allowed_at = now;
+            self.relays.fallback_allowed_at = now;
         } else if is_first {
-            self.fallback_allowed_at = now + self.rng.random_range(FALLBACK_DELAYS);
+            self.relays.fallback_allowed_at = now + self.rng.random_range(FALLBACK_DELAYS);
         }
     }
 
@@ -180,7 +180,7 @@ impl Connections {
         });
         let &RelaySession { node, site, line_test, .. } = candidates
             .min_by_key(|session| (self.get_penalty(session), self.sites.get_rank(session.node)))?;
-        let is_allowed = site == self.sites.site || now >= self.fallback_allowed_at;
+        let is_allowed = site == self.sites.site || now >= self.relays.fallback_allowed_at;
         let tested_at = line_test.map_or(now, |test| test.started_at + NOTICE_LIFETIME / 2);
         if !is_allowed && now < tested_at {
             return Some(tested_at);

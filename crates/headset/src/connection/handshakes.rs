@@ -44,18 +44,15 @@ impl Connections {
         mode: SessionMode,
         outputs: &mut Outputs,
     ) {
-        let Some(address) = self.sites.topology.nodes.get(&node).map(|relay| relay.address) else {
-            return;
-        };
+        let Some(relay) = self.sites.topology.nodes.get(&node) else { return };
+        let (peer, address) = (Identity::Relay(node), relay.address);
         let attempt = Attempt { started_at: now, mode, handshake: None };
         let relay = self.relays.edit_relay(node);
         (relay.attempt, relay.has_failed) = (Some(attempt.into()), true);
         if mode == SessionMode::Dormant {
             relay.dormant_retry_at = now + MIN_DORMANT_INTERVAL;
         }
-        outputs
-            .commands
-            .push_back(TransportCommand::Connect { peer: Identity::Relay(node), address });
+        outputs.commands.push_back(TransportCommand::Connect { peer, address });
     }
 
     pub(super) fn close_expired_handshakes(&mut self, now: LocalTime, outputs: &mut Outputs) {
@@ -147,16 +144,13 @@ impl Connections {
         outputs: &mut Outputs,
     ) {
         let Some(node) = self.relays.find_attempt(connection) else { return };
-        let attempt = self.relays.edit_relay(node).attempt.take();
-        let Some(Attempt { started_at, mode, handshake: Some(handshake) }) =
-            attempt.map(|boxed| *boxed)
-        else {
-            return;
-        };
+        let Some(attempt) = self.relays.edit_relay(node).attempt.take() else { return };
+        let Attempt { started_at, mode, handshake: Some(handshake) } = *attempt else { return };
         self.close_sessions(outputs, |session| session.node == node);
         self.relays.record_attachment(node);
         let excess = (now - started_at).saturating_sub(ATTACH_DURATION);
-        self.rests_until = now + excess.mul_f32(REST_FACTOR * self.rng.random_range(0.2..1.0));
+        self.relays.rests_until =
+            now + excess.mul_f32(REST_FACTOR * self.rng.random_range(0.2..1.0));
         self.next_timeout = now;
         let site = self.sites.topology.nodes.get(&node).map(|relay| relay.site);
         let Some(site) = site.filter(|_| mode != SessionMode::Dormant || attached.accepts_dormant)
@@ -212,14 +206,14 @@ impl Connections {
         if self.primary.is_none()
             && matches!(reason, RefusalReason::NotEnrolled | RefusalReason::Unavailable)
         {
-            self.enrolment_deadline.get_or_insert(now + ENROLMENT_TIMEOUT);
+            self.relays.enrolment_deadline.get_or_insert(now + ENROLMENT_TIMEOUT);
             if self.sites.get_rank(relay) < MIN_ACTIVE_RELAY_COUNT {
-                self.spares_allowed_at = now + NOT_ENROLLED_RETRY_DELAY * 2;
+                self.relays.spares_allowed_at = now + NOT_ENROLLED_RETRY_DELAY * 2;
             }
         }
         let delay = match reason {
             RefusalReason::NotEnrolled
-                if self.enrolment_deadline.is_none_or(|time| time <= now) =>
+                if self.relays.enrolment_deadline.is_none_or(|time| time <= now) =>
             {
                 NOT_ENROLLED_RETRY_DELAY
             }
@@ -251,26 +245,20 @@ impl Connections {
     }
 
     pub fn handle_drain(&mut self, now: LocalTime, connection: ConnectionId) {
-        if let Some(session) =
-            self.sessions.iter_mut().find(|session| session.connection == connection)
-        {
-            session.is_draining = true;
-            if session.is_dormant {
-                session
-                    .path
-                    .request_ping(now + self.rng.random_range(RETRY_DELAY..RETRY_DELAY * 4));
-            }
-            let node = session.node;
-            self.delay_retry(now, node, DRAINING_RETRY_DELAY);
+        let Some(index) = self.find_session_index(connection) else { return };
+        let RelaySession { node, is_draining, is_dormant, path, .. } = &mut self.sessions[index];
+        *is_draining = true;
+        if *is_dormant {
+            path.request_ping(now + self.rng.random_range(RETRY_DELAY..RETRY_DELAY * 4));
         }
+        let node = *node;
+        self.delay_retry(now, node, DRAINING_RETRY_DELAY);
     }
 
     /// Removes the session or attempt on `connection`, and returns its relay.
     pub fn handle_closed(&mut self, now: LocalTime, connection: ConnectionId) -> Option<NodeId> {
         self.next_timeout = now;
-        if let Some(index) =
-            self.sessions.iter().position(|session| session.connection == connection)
-        {
+        if let Some(index) = self.find_session_index(connection) {
             let RelaySession { node, connected_at, .. } = self.sessions.remove(index);
             // A relay that ends each session at once must not be dialled in a loop.
             let retry_at = &mut self.relays.edit_relay(node).retry_at;
@@ -288,15 +276,14 @@ impl Connections {
         outputs: &mut Outputs,
         is_closed: impl Fn(&RelaySession) -> bool,
     ) {
-        for RelaySession { connection, .. } in
-            self.sessions.extract_if(.., |session| is_closed(session))
-        {
-            outputs.commands.push_back(TransportCommand::Close { connection });
-        }
+        let closed = self.sessions.extract_if(.., |session| is_closed(session));
+        outputs
+            .commands
+            .extend(closed.map(|s| TransportCommand::Close { connection: s.connection }));
     }
 
     pub fn is_open(&self, connection: ConnectionId) -> bool {
-        self.sessions.iter().any(|session| session.connection == connection)
+        self.find_session_index(connection).is_some()
             || self.relays.find_attempt(connection).is_some()
     }
 

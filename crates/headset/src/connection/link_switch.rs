@@ -56,10 +56,7 @@ impl Connections {
         let (connection, link, _) = active
             .chain(backups.map(|backup| (backup.connection, &backup.link, &backup.path)))
             .find(|(.., path)| !path.outbox.is_empty())?;
-        Some((
-            self.sessions.iter().position(|session| session.connection == connection)?,
-            link.get_index(),
-        ))
+        Some((self.find_session_index(connection)?, link.get_index()))
     }
 
     /// Returns the links for the datagrams of the reliable transport.

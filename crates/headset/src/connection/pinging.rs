@@ -351,9 +351,8 @@ impl Connections {
         let needs_reply = (self.get_plan().is_lossy
             || self.get_plan().level > CongestionLevel::Clear)
             && now - self.link.datagram_at >= self.get_max_speech_silence();
-        for RelaySession { node, path, .. } in
-            self.sessions.iter_mut().take_while(|s| !s.is_dormant)
-        {
+        let active = self.sessions.iter_mut().take_while(|session| !session.is_dormant);
+        for RelaySession { node, path, .. } in active {
             // Only its pings show a talker that the site's last relay has failed.
             let is_urgent = has_airtime
                 && path.is_last_of_site

@@ -144,6 +144,16 @@ pub(super) struct Rounds {
 pub(super) struct RelayTable {
     relays: BTreeMap<NodeId, Relay>,
     pub rounds: Option<Rounds>,
+    /// When the next rounds of probes may start that are not urgent.
+    pub turn_at: Option<LocalTime>,
+    /// No such rounds start earlier, because the latest attachment was slow.
+    pub rests_until: LocalTime,
+    /// Set by the first refusal, if the headset has never had a primary.
+    pub enrolment_deadline: Option<LocalTime>,
+    /// An active relay that refuses is starting, as its spares are, so those wait until this time.
+    pub spares_allowed_at: LocalTime,
+    /// Until then, the line to the other site is left to headsets that it can carry.
+    pub fallback_allowed_at: LocalTime,
     pending_probes: VecDeque<(SocketAddr, LinkIndex)>,
     /// The latest reply on each link.
     reply_times: [LocalTime; 2],

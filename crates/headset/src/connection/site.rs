@@ -112,7 +112,7 @@ impl SiteSelector {
         self.all_relays = relays.chain(draining).collect();
     }
 
-    fn rank_relays(&self, site: SiteId) -> Vec<NodeId> {
+    pub fn rank_relays(&self, site: SiteId) -> Vec<NodeId> {
         let relays = self.topology.rank_relays(site, self.rendezvous_key);
         relays.iter().filter(|node| !node.draining).map(|node| node.id).collect()
     }
@@ -149,12 +149,8 @@ impl SiteSelector {
 
     /// Continues the discovery of the site of `failed_relay` with the next relay.
     pub fn queue_next_discovery(&mut self, failed_relay: NodeId) {
-        let Some(&Node { site, .. }) =
-            self.topology.nodes.get(&failed_relay).map(|node| -> &Node { node })
-        else {
-            return;
-        };
-        let relays = self.rank_relays(site).into_iter();
+        let Some(failed) = self.topology.nodes.get(&failed_relay) else { return };
+        let relays = self.rank_relays(failed.site).into_iter();
         match relays.skip_while(|relay| *relay != failed_relay).nth(1) {
             Some(relay) => self.discovery_queue.push(relay),
             None => {
@@ -168,10 +164,6 @@ impl SiteSelector {
     fn queue_other_sites(&mut self) {
         self.discovery_queue =
             self.iter_other_sites().filter_map(|relays| relays.first().copied()).collect();
-    }
-
-    pub fn rank_serving_relays(&self) -> Vec<NodeId> {
-        self.rank_relays(self.serving_site)
     }
 
     /// Reports a change of site or fallback state. Returns whether `serving_site` changed.

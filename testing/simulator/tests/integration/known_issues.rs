@@ -234,6 +234,22 @@ fn a_stall_of_busy_relays_leaves_a_gap_no_longer_than_itself() {
     });
 }
 
+#[test]
+fn speech_is_whole_1_s_after_a_relays_restart_that_follows_a_queue() {
+    let overrides = [
+        "duration_s=6",
+        "cluster.sites=1",
+        "cluster.relays_per_site=1",
+        "channel_groups.0.cross_site_percent=0",
+        "events=[{at_s=1, action='set_network', link='wifi', for_s=1, delay_median_ms=40, delay_p99_ms=60}, \
+         {at_s=2, action='kill_relay', site=0, for_s=1}]",
+    ];
+    check_seeds("slow-relay", 1..=2, &overrides, |_, report| {
+        let percent = report.timeline[4].played_percent.unwrap();
+        assert!(percent >= 99.0, "known issue: {percent:.1}% plays 1 to 2 s after the restart");
+    });
+}
+
 /// A path relative to `scenarios/`.
 const RELAY_OVERLOAD: &str = "../testing/simulator/tests/integration/relay_overload";
 

@@ -44,7 +44,8 @@ enters a backlog, which the leader sends in empty versions of at most 32 KiB, wi
 | One more badge | 135 bytes |
 
 On real processes, on a busy machine and so not as a benchmark, a cluster of 0.2.1 was upgraded, took 90,000 people with badges, and sent that backlog in 46 s. Its control nodes then returned to their
-disks of 0.2.1, and took changes 5 s later, with every badge and token. An earlier run, which shared its three cores with nine other clusters, had not finished that recovery after 90 s.
+disks of 0.2.1, and took changes 5 s later, with every badge and token. With all five nodes and six busy loops on one core, that recovery had not ended after 120 s:
+the check of the relay's snapshot ran at background priority, and each new leader began it again. As an urgent job it ends in 40 s.
 
 A relay that needs a whole snapshot now also gets the copy, which is why that has a limit of 32 MiB.
 

@@ -438,7 +438,7 @@ impl Verification {
             };
             Ok((Update { deltas, ..update }, head))
         };
-        jobs.start_job(move || {
+        jobs.start_urgent_job(move || {
             let result = verify_update(&*keyring);
             let (copy_key, repairs) =
                 result.as_ref().map_or((None, Vec::new()), |(update, head)| {

@@ -31,8 +31,9 @@ fields back one by one, and started a lineage. That had four kinds of fault.
 - **Every addition states its id,** also a new one. Lines and SCIM records can then refer to it. A concurrent addition makes the change fail, and
   the node derives it again, up to five times, each under a key of its own.
 - **The cluster id is not enough to match by id.** After a rebuild from an older backup, or in a copy of the cluster, the same id can be two
-  people, and the restore would hand one person's headset to the other. Ids are shared only if the backup is also an ancestor of the running routes.
-  Any other backup is matched by number or name, and keeps only ids that this cluster has never assigned.
+  people, and the restore would hand one person's headset to the other. Only the ids that the last common revision of the two audit logs had assigned are shared.
+  Later entities are matched by number or name, and keep only ids that this cluster has never assigned. A first version matched by name throughout
+  unless the backup was an ancestor; two renames then gave one person's headset to another.
 - **Credentials come from the audit log, never from the backup.** A revival replays the log since the backup, and takes each user's headsets at
   the removal. A mistaken restore is a removal like any other, so there is no limit on mistakes and no copy of displaced state.
 - **Schedules stay.** The old rule, "the backup's, unless cancelled since", needed a record of every cancellation, and had two open bugs. A cluster

@@ -227,7 +227,7 @@ fn derive_inverse(state: &NodeState, version: Version) -> HttpResult<Vec<Operati
         state.find_audit_record(version).ok_or_else(|| reject_unknown_version(state, version))?;
     let inverse = record.inverse.as_ref().ok_or_else(|| {
         HttpError::invalid(format!(
-            "version {version} cannot be undone: it altered nothing, was a sign-in or a call, or made a permanent change to a site, node, headset or badge"
+            "version {version} cannot be undone: it altered nothing, was a sign-in or a call, or made a permanent change to a site, node, line, headset, badge or SCIM user"
         ))
     })?;
     let mut operations = Change::decode(inverse).map_err(HttpError::invalid)?.operations;

@@ -512,7 +512,7 @@ impl State {
             key: request.key.clone(),
             actor: request.actor.clone(),
             time_ms: request.time_ms,
-            inverse,
+            inverse: inverse.filter(|_| restore.is_none_or(|records| records.allows_undo())),
             undone_version,
             roster_scope,
             restored_backup: restore.map(|records| records.backup_revision),

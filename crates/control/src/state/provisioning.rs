@@ -127,8 +127,7 @@ impl ProvisionedUsers {
     }
 
     /// Also removes a record that has the `user_name` or the person of one of `added`.
-    pub(super) fn replace_records(&mut self, removed_ids: &[String], added: &[ProvisionedUser]) {
-        removed_ids.iter().for_each(|id| drop(self.remove_record(id)));
+    pub(super) fn replace_records(&mut self, added: &[ProvisionedUser]) {
         for record in added {
             let owner = record.user.and_then(|user| self.find_by_user(UserId(user)));
             let others = [self.find_by_user_name(&record.user_name), owner];

@@ -69,15 +69,12 @@ impl State {
         &self,
         backup: &Self,
         (target, ids): (&Snapshot, &IdMap),
-        relation: Relation,
+        relation: &Relation,
         RestoreOptions { revives_removed_users, .. }: RestoreOptions,
     ) -> Revival {
         let mut revival = Revival::default();
-        if relation == Relation::Ancestor {
-            if revives_removed_users {
-                self.revive_removed_users(&mut revival, &backup.snapshot, target);
-            }
-            return revival;
+        if let Some(ancestor) = relation.common_routes.as_ref().filter(|_| revives_removed_users) {
+            self.revive_removed_users(&mut revival, ancestor, target);
         }
         let created_count = self.snapshot.get_created_user_count();
         let has_same_key = self.badges.key.is_empty() || self.badges.key == backup.badges.key;
@@ -85,14 +82,15 @@ impl State {
             let source = &backup.snapshot.users[source];
             // This cluster has never held that user, and so has revoked nothing.
             let is_revived = revives_removed_users
+                && !relation.is_foreign
                 && source.id == user.id
-                && relation.keeps_id(source.id.0, created_count);
+                && user.id.0 > created_count;
             if is_revived {
                 revival.add_headsets(user, source);
             }
             // The other cluster's hashes need its key, which only a cluster without badges can take.
-            let takes_badge = (is_revived && has_same_key)
-                || (relation == Relation::Foreign && self.badges.key.is_empty());
+            let takes_badge =
+                (is_revived && has_same_key) || (relation.is_foreign && self.badges.key.is_empty());
             if let Some(hash) = backup.badges.find_hash(source).filter(|_| takes_badge)
                 && self.badges.find_owner(hash, &self.snapshot).is_none()
             {

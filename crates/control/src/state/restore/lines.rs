@@ -34,10 +34,10 @@ pub(super) fn translate_lines(
     backup: &Snapshot,
     ids: &IdMap,
     running: &Snapshot,
-    relation: Relation,
+    relation: &Relation,
 ) -> Vec<RestoredLine> {
     // A target that was removed stays so. No entity has the id 0.
-    let get_fallback = |id| if relation == Relation::Ancestor { id } else { 0 };
+    let get_fallback = |id| if relation.is_ancestor { id } else { 0 };
     let translate_line = |slots: Vec<SlotUser>| {
         let mut line = slots[0].slot.line.clone();
         let LineTarget { channel, user } = line.target;

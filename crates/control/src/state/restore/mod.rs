@@ -64,7 +64,7 @@ impl State {
         backup: &Self,
         options: RestoreOptions,
     ) -> Result<RestorePlan, Rejection> {
-        let relation = Relation::new(self, backup, options.is_foreign);
+        let relation = &Relation::new(self, backup, options.is_foreign);
         let ids = matching::match_entities(&self.snapshot, &backup.snapshot, relation);
         let mut draft = Draft { change: Change::default(), routes: self.snapshot.clone() };
         draft.append_operations(derive_site_additions(&self.snapshot, &backup.snapshot))?;

@@ -21,8 +21,6 @@ pub struct RestoredRecords {
     returning_users: Vec<u32>,
     #[prost(message, repeated, tag = 4)]
     provisioned_users: Vec<ProvisionedUser>,
-    #[prost(string, repeated, tag = 5)]
-    removed_provision_ids: Vec<String>,
     #[prost(message, repeated, tag = 6)]
     places: Vec<Place>,
     #[prost(message, repeated, tag = 7)]
@@ -38,6 +36,11 @@ pub struct RestoredRecords {
 }
 
 impl RestoredRecords {
+    /// An undo reverts only routes, so a SCIM user would lose its person.
+    pub(in crate::state) fn allows_undo(&self) -> bool {
+        self.provisioned_users.is_empty()
+    }
+
     pub(super) fn has_site_ids(&self) -> bool {
         !self.accounts.is_empty() || !self.schedules.is_empty()
     }
@@ -49,33 +52,28 @@ impl State {
         &self,
         backup: &Self,
         (routes, ids): (&Snapshot, &IdMap),
-        relation: Relation,
+        relation: &Relation,
     ) -> RestoredRecords {
-        let provisioned = backup.provisioned_users.records.values().map(|record| {
-            let translate_id = |id| {
-                let own = ids.users.get(&UserId(id)).map(|own| own.0);
-                own.or((relation == Relation::Ancestor).then_some(id))
-            };
-            ProvisionedUser { user: record.user.and_then(translate_id), ..(**record).clone() }
+        // Any other record stays. It reads as inactive while its person is absent.
+        let provisioned = backup.provisioned_users.records.values().filter_map(|record| {
+            let user = Some(ids.users.get(&UserId(record.user?))?.0);
+            Some(ProvisionedUser { user, ..(**record).clone() })
         });
-        let (own_users, backup_users) =
-            (&self.provisioned_users.records, &backup.provisioned_users.records);
-        let removed_ids = own_users.keys().filter(|id| !backup_users.contains_key(*id));
+        let own_users = &self.provisioned_users.records;
         let places = backup.places.iter_places().filter(|_| self.places.count_places() == 0);
         let mut records = RestoredRecords {
             backup_revision: backup.snapshot.revision.into(),
-            is_foreign: relation == Relation::Foreign,
+            is_foreign: relation.is_foreign,
             returning_users: self.collect_returning_users(routes),
             provisioned_users: provisioned
                 .filter(|record| own_users.get(&record.id).is_none_or(|own| **own != *record))
                 .collect(),
-            removed_provision_ids: removed_ids.cloned().collect(),
             places: places.cloned().collect(),
             site_assets: self.site_assets.select_missing(&backup.site_assets),
             ..RestoredRecords::default()
         };
         // Nobody has removed or cancelled anything in such a cluster.
-        if relation != Relation::Ancestor && self.has_only_browser_users() {
+        if !relation.is_ancestor && self.has_only_browser_users() {
             let translate_sites = |ids: &[u32]| {
                 let sites = ids.iter().map(|id| backup.snapshot.topology.sites.get(&SiteId(*id)));
                 let sites = sites.map(|site| routes.topology.find_site(&site?.name));
@@ -124,8 +122,7 @@ impl State {
                 self.enrolments.headsets.remove(key);
             }
         }
-        self.provisioned_users
-            .replace_records(&records.removed_provision_ids, &records.provisioned_users);
+        self.provisioned_users.replace_records(&records.provisioned_users);
         if self.places.count_places() == 0 {
             self.places = records.places.iter().cloned().collect();
         }

@@ -313,9 +313,9 @@ fn a_backup_of_a_copy_of_this_cluster_gives_nobody_the_headset_of_another() {
     port.set_badge("Anna", "new").unwrap();
     port.remove_user("Anna");
     port.restore_state(&copy.state, REVIVING);
-    // Only Eva's id has had no meaning here.
+    // Anna's is that of her removal here. Of the others, only Eva's id has had no meaning here.
     let headsets = ["Anna", "Dora", "Eva"].map(|name| port.get_user(name).headsets.len());
-    assert_eq!(headsets, [0, 0, 1]);
+    assert_eq!(headsets, [1, 0, 1]);
     assert_eq!(port.get_user("Eva").id, copy.get_user("Eva").id);
     port.restore_state(&own_backup, REVIVING);
     assert_eq!(["badge-of-anna", "new"].map(|badge| port.is_badge_valid(badge)), [false, true]);
@@ -430,4 +430,49 @@ fn only_a_restore_gives_a_person_the_name_of_a_guest_even_if_it_is_staged() {
     port.remove_user("Ben (guest)");
     port.restore_state(&backup, OWN);
     assert!(port.get_user("Ben (guest)").is_employee());
+}
+
+#[test]
+fn a_newer_backup_after_a_rebuild_is_matched_by_the_ids_that_both_histories_have() {
+    let (mut port, mut lost) = (Port::new(), Port::new());
+    for (user, name) in [("Anna", "Anna Berg"), ("Bo", "Anna")] {
+        let (user, name) = (user.into(), Some(name.into()));
+        lost.apply_operation(UpdateUser { user, name, ..Default::default() });
+    }
+    let (channel, name) = ("Gang N".into(), Some("Yard".into()));
+    lost.apply_operation(UpdateChannel { channel, name, ..Default::default() });
+    lost.apply_operation(Operation::add_user("Bo"));
+    port.state.start_lineage(0, true);
+    port.restore_state(&lost.state, OWN);
+    let list_entities = |State { snapshot, .. }: &State| {
+        let users =
+            snapshot.users.values().map(|user| (user.id.0, user.name.clone(), user.headsets.len()));
+        Vec::from_iter(
+            users.chain(snapshot.iter_channels().map(|item| (item.id.0, item.name.clone(), 0))),
+        )
+    };
+    assert_eq!(list_entities(&port.state), list_entities(&lost.state));
+}
+
+#[test]
+fn no_undo_of_a_restore_separates_a_person_from_the_scim_record() {
+    let provision = |port: &mut Port, base_serial, name: &str| {
+        let record = Some(ProvisionedUser { user_name: "di".into(), ..Default::default() });
+        let change = Some(ChangeCommand::new(&Operation::add_user(name).into()));
+        let (id, person) = ("1".into(), Some(name.into()));
+        let provision = Provision { id, base_serial, record, change, person };
+        port.apply_command(Command::Provision(provision.into())).unwrap();
+    };
+    let mut port = Port::new();
+    let older_backup = port.state.clone();
+    provision(&mut port, 0, "Di");
+    let newer_backup = port.state.clone();
+    port.restore_state(&older_backup, OWN);
+    assert_eq!(port.state.provisioned_users, newer_backup.provisioned_users);
+    assert!(port.state.audit.last().unwrap().inverse.is_some());
+
+    provision(&mut port, 1, "Di Berg");
+    port.restore_state(&newer_backup, OWN);
+    assert_eq!(port.state.provisioned_users, newer_backup.provisioned_users);
+    assert!(port.state.audit.last().unwrap().inverse.is_none());
 }

@@ -8,6 +8,7 @@ One machine of 32 cores cannot carry `ten-times` (25,000 headsets, 120 relays) o
 2. What does a pair cost the relays there, beside 0.2.1 on the same machines, and where does that time go?
 3. With the workers that have the least steal time first, so that they get the largest sites: are those sites on time, and what have the member table and the shared socket gained?
 4. Does `site-12000` keep its all-call on time once the load test has more than one machine? Do spares become active under `growing-load`?
+5. With the new allocator, sliced refreshes and the faster fallback: does `ten-times` meet its targets at the sites whose machines are not starved, and what do a move and a relay's crash cost there?
 
 ## Where the time goes
 

@@ -42,6 +42,12 @@ def receive_message(connection, prefix):
     return message.decode()
 
 
+def add_dial_failure(route):
+    """The cluster has no PBX. The case telephones/calls-through-pbx checks this field's source."""
+    lines = route.fetch().json()
+    route.fulfill(json=[line | {"last_dial_failure": "4099: 404 Not Found"} for line in lines])
+
+
 def test_an_admin_adds_a_line_and_mutes_and_drops_its_caller(browser, tmp_path):
     with (
         run_cluster(tmp_path / "cluster", "--bridge", "--control-nodes=1") as cluster,
@@ -61,6 +67,8 @@ def test_an_admin_adds_a_line_and_mutes_and_drops_its_caller(browser, tmp_path):
         dialog.get_by_role("button", name="Dial").click()
         expect(dialog).to_contain_text("allowed_prefixes")
         console.page.keyboard.press("Escape")
+        console.page.route("**/v1/lines?*", add_dial_failure)
+        expect(console.find_row("Could not dial 4099: 404 Not Found")).to_be_visible()
 
         connection.settimeout(30)
         [bridge] = [node for node in cluster.nodes if node["role"] == "bridge"]

@@ -55,6 +55,7 @@ acceptance-faults:
 	$(QUAYVOX) simulate --random 100000
 	$(PYTHON) tools/seed_bugs.py
 	$(PYTHON) -m tools.promise_check --binary $(QUAYVOX) --duration-s 100
+	QUAYVOX=$(QUAYVOX) $(PYTHON) testing/processes/check_features.py
 	$(PYTHON) -m tools.promise_check.storage --binary $(QUAYVOX)
 	cargo test --locked --release --package quayvox-control -- --ignored
 	cargo test --locked --release --package quayvox-node --lib disk:: -- --ignored

@@ -125,9 +125,11 @@ def wait_for_lines(cluster):
 
 
 class Softphone:
-    """baresip. Its microphone repeats `samples` at 48 kHz, by default speech."""
+    """baresip. Its microphone repeats `samples` at 48 kHz, by default speech, for `duration_s`."""
 
-    def __init__(self, cluster, name, account="", codec="g711", samples=None, host=None):
+    def __init__(
+        self, cluster, name, account="", codec="g711", samples=None, host=None, duration_s=240
+    ):
         """`account` has the parameters of its SIP account, and `host` is its domain."""
         self.cluster, self.name, self.events = cluster, name, []
         self.address = f"127.3.1.{next(HOST_NUMBERS)}"
@@ -136,7 +138,7 @@ class Softphone:
         samples = read_speech(SAMPLE_RATE) if samples is None else samples
         with wave.open(str(self.directory / "input.wav"), "wb") as file:
             file.setparams((1, 2, SAMPLE_RATE, 0, "NONE", ""))
-            file.writeframes(np.resize(samples, 240 * SAMPLE_RATE).astype("<i2").tobytes())
+            file.writeframes(np.resize(samples, duration_s * SAMPLE_RATE).astype("<i2").tobytes())
         modules = [codec, "aufile", "aubridge", "sndfile", "srtp"]
         settings = [
             f"sip_listen {self.address}:5060",

@@ -1,0 +1,1 @@
+"""The recorder and the checks of `check_features.py`."""

@@ -30,6 +30,4 @@ had their own lineage, a schedule's search kept three lists for each name.
 A removal that takes a headset or a badge cannot be undone, so neither returns. An unused enrolment token did: it had been dead only because its user was absent. An undo now revokes those tokens first.
 Undoing one removal twice used to add a second user if the first had been renamed; it is now a conflict.
 
-An addition with an id is not prepared ahead of its commit, so the undo of thousands of removals holds a later change back like an unstaged one.
-
 `no_rename_reuse_or_undo_redirects_a_batch` passes three names around at random, over 200 seeds.

@@ -57,10 +57,13 @@ pub fn collect_problems(state: &NodeState, nodes: &[NodeStatus]) -> Vec<Problem>
     crate::bridges::status::check_lines(state, &mut problems);
     check_supervision(state, &mut problems);
     super::emergency_problems::check_emergencies(state, &mut problems);
-    let losses = Vec::from_iter(state.iter_recent_losses(state.clock.get_time().as_millisecond()));
+    let mut losses =
+        Vec::from_iter(state.iter_recent_losses(state.clock.get_time().as_millisecond()));
+    let mut listed = std::collections::BTreeSet::new();
+    losses.retain(|loss| listed.insert(*loss));
     if !losses.is_empty() {
         let message = format!(
-            "The cluster's control disks rolled back, and lost {}. Create those again; see \
+            "The cluster's control disks rolled back, and lost {}. Repeat each lost change; see \
              `quayvox ctl audit --administration`.",
             losses.join("; ")
         );

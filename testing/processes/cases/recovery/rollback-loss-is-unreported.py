@@ -37,6 +37,14 @@ def run_rollback(cluster, is_control):
     )
     if ("data_lost" in kinds, record_count) != (is_lost, int(is_lost)):
         return f"the record is lost: {is_lost}; problems: {kinds}; loss records: {record_count}"
+    if is_lost:
+        cluster.run_ctl("roster", "apply", "same.csv")
+        time.sleep(3)
+        reboot_nodes("second", "last")
+        log = cluster.run_ctl("audit", "--administration").stdout
+        assert log.count("lost with the control disks") == 2
+        if str(cluster.get_json("status")["problems"]).count("administration records") != 1:
+            return "the status does not name a repeated loss once"
 
 
 run_scenario(run_rollback)

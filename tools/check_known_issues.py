@@ -44,6 +44,7 @@ def main() -> None:
     errors += [
         f"the expected failure {name} has no row" for name in expected_failures - listed_tests
     ]
+    errors += [f'the row "{trigger}" names no test' for trigger in rows if not rows[trigger]]
     sys.exit("\n".join(f"{PAGE_PATH}: {error}" for error in sorted(errors)) or None)
 
 

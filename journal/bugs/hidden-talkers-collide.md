@@ -10,7 +10,7 @@ downlink's, the talker draws a new send offset and pings again. Shifting after u
 
 **Cost and limits.** One pong for each burst. The longest silence was 1,760 ms in 24 seeds; 2 of 48 still exceed 500 ms, by up to 400.
 
-**Tests.** `a_hidden_talker_does_not_collide_for_a_second`; `hidden_talkers_lose_no_half_second_of_speech_to_collisions` may still fail.
+**Tests.** `a_hidden_talker_does_not_collide_for_half_a_second`. With the [later work](../hidden-talkers.md), none of 224 seeds has a silence over 500 ms.
 
 **Seen again.** Random seed 503070 failed `liveness` at dc2bcf6d: no one played a burst of 26 frames, 9 s after the last fault. Its frames were captured within 0.1 ms of another
 talker's, on the same access point with two hidden groups. With one group the seed passes. We infer collisions from that timing, and did not trace the datagrams. A burst that short

@@ -158,23 +158,6 @@ fn repair_does_no_harm_in_a_cell_past_its_capacity() {
     });
 }
 
-#[test]
-fn hidden_talkers_lose_no_half_second_of_speech_to_collisions() {
-    let overrides = [
-        "warm_up_s=0",
-        "duration_s=20",
-        "population.enrolled_users=8",
-        "population.online_users=8",
-        "channel_groups.team.channel_count=4",
-        "channel_groups.team.member_count=8",
-        "channel_groups.team.active_talkers=3",
-        "network.access_points.mcs=[0,1]",
-    ];
-    check_seeds("cell-hidden", 1..=24, &overrides, |_, report| {
-        assert_max_ms(report, report.silence_ms, 500.0);
-    });
-}
-
 /// Returns the overrides for a cell of `count` headsets in crews of four.
 fn size_cell(count: u32) -> [String; 6] {
     [

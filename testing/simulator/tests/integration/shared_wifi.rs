@@ -76,7 +76,7 @@ fn repair_does_not_collapse_a_lossy_cell_of_hidden_headsets() {
 }
 
 #[test]
-fn a_hidden_talker_does_not_collide_for_a_second() {
+fn a_hidden_talker_does_not_collide_for_half_a_second() {
     let overrides = [
         "warm_up_s=0",
         "duration_s=20",
@@ -88,7 +88,7 @@ fn a_hidden_talker_does_not_collide_for_a_second() {
         "network.access_points.mcs=[0,1]",
     ];
     let count_silence =
-        |report: Report| f64::from(report.silence_ms.is_some_and(|silence| silence.max >= 1000.0));
+        |report: Report| f64::from(report.silence_ms.is_some_and(|silence| silence.max > 500.0));
     assert_eq!(measure_mean("cell-hidden", 48, &overrides, count_silence), 0.0);
 }
 

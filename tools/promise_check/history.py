@@ -133,6 +133,6 @@ class History:
     faults: list[Interval] = field(default_factory=list)
     majority_outages: list[Interval] = field(default_factory=list)
     scheduler_stalls: list[Interval] = field(default_factory=list)
-    # A restore starts a new lineage, whose versions are not comparable.
+    # A restore reverts changes, so the other checks do not apply to what follows it.
     after_restore: "History | None" = None
     process_failures: list[str] = field(default_factory=list)

@@ -39,7 +39,7 @@ define_id!(
     HeadsetId(u32)
 );
 define_id!(
-    /// A chain of versions. A restore from backup starts a greater one.
+    /// A chain of versions. A recovery starts a greater one.
     Lineage(u32)
 );
 define_id!(

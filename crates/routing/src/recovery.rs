@@ -13,7 +13,7 @@ const MAX_REQUEST_DIGEST_COUNT: usize = 16_384;
 pub struct RecoveryData {
     /// Identifies the request of each recent version. The last is for the snapshot's version.
     pub request_digests: Vector<u64>,
-    /// For the first revision of each restored lineage, the revision that it replaced.
+    /// For the first revision of each later lineage, the revision that it replaced.
     pub replaced_revisions: OrdMap<Revision, Revision>,
     /// Identifies the credentials that were valid after the last revocation, until there is a `copy`.
     pub credential_list: Bytes,

@@ -10,7 +10,7 @@ use crate::*;
 pub const MAX_USER_COUNT: usize = 200_000;
 pub const MAX_CHANNEL_COUNT: usize = 20_000;
 pub const MAX_MEMBERSHIP_COUNT: usize = 1_000_000;
-/// In bytes. A restore puts the routes into one log entry of at most 60 MiB.
+/// In bytes. An adoption puts the routes into one log entry of at most 60 MiB.
 pub const MAX_ROUTES_SIZE: usize = 48 << 20;
 /// In bytes. A message to a headset has at most 8 MiB, and an update also lists removed speakers.
 pub const MAX_VIEW_SIZE: usize = 4 << 20;

@@ -9,10 +9,11 @@ mod records;
 pub(super) mod tests;
 
 use quayvox_routing::operation::SetEscalationTimeout;
-use quayvox_routing::{Change, IdMap, Operation, Snapshot, User};
+use quayvox_routing::{Change, IdMap, MAX_OPERATION_COUNT, Operation, Snapshot, User};
 
 use super::changes::reject_change;
 use super::inverse::derive_restore;
+use super::validation::reject_as_invalid;
 use crate::*;
 use matching::Relation;
 pub use records::RestoredRecords;
@@ -42,7 +43,13 @@ struct Draft {
 
 impl Draft {
     fn append_operations(&mut self, operations: Vec<Operation>) -> Result<(), Rejection> {
-        if !operations.is_empty() {
+        let count = self.change.operations.len() + operations.len();
+        if count > MAX_OPERATION_COUNT {
+            return Err(reject_as_invalid(format!(
+                "the backup differs by {count} operations, but a change has at most {MAX_OPERATION_COUNT}; \
+                 rebuild the cluster with `quayvox control --restore-disk`"
+            )));
+        } else if !operations.is_empty() {
             let step = Change { operations };
             let applied = self.routes.apply_change(&step);
             self.routes = applied.map_err(|error| reject_change(&step, error))?.snapshot;

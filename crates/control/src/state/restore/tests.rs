@@ -476,3 +476,23 @@ fn no_undo_of_a_restore_separates_a_person_from_the_scim_record() {
     assert_eq!(port.state.provisioned_users, newer_backup.provisioned_users);
     assert!(port.state.audit.last().unwrap().inverse.is_none());
 }
+
+#[test]
+fn a_restore_that_exceeds_one_change_is_refused_with_the_remedy() {
+    let (channel_count, mut backup) = (250, State::default());
+    let channels = Vec::from_iter((0..channel_count).map(|index| format!("Gang {index}")));
+    let mut apply_change = |change: Change| {
+        backup.snapshot = backup.snapshot.apply_change(&change).unwrap().snapshot;
+    };
+    apply_change(channels.iter().map(|name| Operation::add_channel(name)).collect());
+    for index in 0..MAX_OPERATION_COUNT / channel_count {
+        let user = format!("User {index}");
+        let joins = channels.iter().map(|channel| Operation::join_channel(&user, channel, true));
+        apply_change(std::iter::once(Operation::add_user(&user)).chain(joins).collect());
+    }
+    let message = State::default().plan_restore(&backup, FOREIGN).err().unwrap().message;
+    assert!(
+        message.contains("502250 operations") && message.contains("--restore-disk"),
+        "{message}"
+    );
+}

@@ -188,6 +188,9 @@ impl Headset {
         connection: ConnectionId,
         copies: Evacuations,
     ) {
+        for copy in copies.evacuations.iter().filter(|copy| !copy.is_active()) {
+            self.flush_confirmation(now, copy.id);
+        }
         let (state, mut has_changed) = (&mut self.evacuations, false);
         for copy in copies.evacuations {
             if let Some(ended) = state.find_ended(copy.id) {

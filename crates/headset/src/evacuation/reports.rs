@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayvox_protocol::access::HeadsetMessage;
-use quayvox_protocol::evacuation::{EvacuationReport, RollCallProgress};
+use quayvox_protocol::evacuation::{EvacuationId, EvacuationReport, RollCallProgress};
 use quayvox_protocol::time::LocalTime;
 use quayvox_protocol::transport::ConnectionId;
 use rand::RngExt;
@@ -35,6 +35,16 @@ pub(super) struct Reporter {
 }
 
 impl Headset {
+    /// Sends a confirmation whose report is waiting, because the all-clear of `id` would discard it.
+    pub(super) fn flush_confirmation(&mut self, now: LocalTime, id: EvacuationId) {
+        let held = self.evacuations.active.iter_mut().find(|held| held.id == id);
+        let confirmed = held.filter(|held| held.stored.confirmed_by.is_some());
+        if let Some(due_at) = confirmed.and_then(|held| held.reporter.due_at.as_mut()) {
+            *due_at = now;
+            self.send_evacuation_reports(now);
+        }
+    }
+
     pub(super) fn send_evacuation_reports(&mut self, now: LocalTime) {
         let has_rendered = !self.config.is_decoding
             || self.listener.evacuation_player.as_ref().is_some_and(|player| player.has_started());

@@ -356,6 +356,29 @@ fn the_roll_call_has_each_state_and_the_last_sighting_of_a_lost_device() {
 }
 
 #[test]
+fn a_confirmation_from_a_relay_outage_is_reported_although_the_all_clear_follows_the_reconnection()
+{
+    let mut testbed = start_testbed();
+    start_evacuation(&mut testbed, NORTH);
+    (0..4).for_each(|index| testbed.kill_relay(index));
+    testbed.advance_millis(3000);
+    testbed.clients[0].engine.confirm_evacuation(testbed.now).unwrap();
+    testbed.start_relay_on_disk(0, testbed.relay_disks[0].clone());
+    let deadline = testbed.now + std::time::Duration::from_secs(20);
+    while ![0, DISPATCHER]
+        .iter()
+        .all(|index| testbed.clients[*index].engine.is_link_up(testbed.now))
+    {
+        assert!(testbed.now < deadline, "the link did not return");
+        testbed.advance_millis(10);
+    }
+    assert_ne!(collect_roll_call(&testbed)[&0].progress(), RollCallProgress::Confirmed);
+    end_evacuation(&mut testbed, NORTH);
+    assert!(!testbed.clients[0].engine.is_evacuating());
+    assert_eq!(collect_roll_call(&testbed)[&0].progress(), RollCallProgress::Confirmed);
+}
+
+#[test]
 fn each_holder_of_a_pooled_device_confirms_in_person() {
     let mut testbed = start_testbed();
     ["anna", "ben"].into_iter().for_each(|name| testbed.add_badge_user(name, "crew"));

@@ -48,6 +48,27 @@ The other runs of `ten-times`:
 | 0.2.1 | The same | 20 / 43 / 58 | 83.7 | 36.2; 11.3 | 214 |
 | `debda28b`, seed 31 | Second pool, 46 | 7 / 15 / 52 | 96.8; the 12 sites under 7% steal had 99.90 or more | 29.5; 5.9 | 0 |
 
+## The final design
+
+`867bc813` and then 0.2.1, one run each with seed 2711, on the 48 of 64 workers that had the least steal time in 20 s of a synthetic load. **Both are invalid, and 0.2.1 was more often on time.** Neither had a violation.
+
+| | `867bc813` | 0.2.1 |
+| --- | --- | --- |
+| On time; played; worst site, % | 96.6; 99.46; 75.9 | 98.9; 99.43; 88.8 |
+| Pairs that are late or lost, by site, % | 0.45 / 13 / 24 | The worst has 11 |
+| Servers ready; users added; all sessions, s | 1.7; 25; 50 | 1.4; 18; 9, with no dormant ones |
+| A change: acknowledged, median and p99; then in effect, ms | 227, 382; 93, 226 | 231, 1,764; 53, 224 |
+| Gap at a relay's crash: p99; longest, ms | 180; 1,900 | 80; 1,240 |
+| Failovers; link alarms | 11,631; 11 | 18,168; 1 |
+| Relay CPU per pair; coordinator and disk, µs | 30.6; 9.7 | 29.2; 8.3 |
+| Machines, %: computing; in the kernel | 17 / 22 / 26; 25 / 28 / 36 | 16 / 20 / 27; 24 / 27 / 31 |
+| Steal time; idle | 7 / 19 / 47; 49 / 59 / 64 | 9 / 21 / 34; 52 / 61 / 69 |
+| Late timers, % | 6.3 | 6.9 |
+
+No site had under 2% steal time, although 25 workers had in the test before. The eight sites with the least, 2% to 7%, were 99.89% to 99.95% on time, and the largest had 13% and was 99.45%. A site's loss follows its steal time (r = 0.86).
+Three things may explain the difference between the builds, and one run cannot separate them: the worst host (47% against 34%); 0.2.1 counts a frame that lost its first milliseconds as on time (0.5 points here); and this
+build answers overload by batching, which plays speech late. The earlier pair of runs had the opposite order. The coordinator has not become cheaper: it was 0.94 of 0.2.1's, and is 1.17 here.
+
 ## What was tried
 
 **Keeping the vCPUs from halting** with an idle-priority loop on half of the machines halved their reported steal time, and left their late timers as they were (a median of 20% in both halves). The hosts are oversubscribed; the wake-up is not the cost.

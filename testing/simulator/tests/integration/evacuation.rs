@@ -4,7 +4,7 @@ use quayvox_harness::Report;
 
 use crate::support::run_scenario;
 
-fn run_evacuation(loss_percent: u32) -> Report {
+pub fn run_evacuation(loss_percent: u32, further_overrides: &[&str]) -> Report {
     let loss = format!("network.wifi.loss_percent={loss_percent}");
     let overrides = [
         "warm_up_s=2",
@@ -21,12 +21,12 @@ fn run_evacuation(loss_percent: u32) -> Report {
         "events.1.for_s=3",
         &loss,
     ];
-    run_scenario("limits/evacuation", &overrides)
+    run_scenario("limits/evacuation", &[&overrides, further_overrides].concat())
 }
 
 #[test]
 fn each_device_sounds_it_within_a_second_as_a_relay_crashes_and_speech_stays_on_time() {
-    let report = run_evacuation(0);
+    let report = run_evacuation(0, &[]);
     assert!(
         report.evacuation_ms.unwrap().max <= 1000.0
             && report.evacuation_voice_percent >= Some(99.0)
@@ -39,7 +39,7 @@ fn each_device_sounds_it_within_a_second_as_a_relay_crashes_and_speech_stays_on_
 
 #[test]
 fn the_dispatchers_voice_and_other_speech_are_on_time_with_5_percent_loss() {
-    let report = run_evacuation(5);
+    let report = run_evacuation(5, &[]);
     assert!(
         report.evacuation_voice_percent >= Some(99.0)
             && report.on_time_percent.all >= Some(99.0)

@@ -285,6 +285,14 @@ fn speech_that_is_lost_while_the_other_relay_is_paused_leaves_a_hole() {
 }
 
 #[test]
+fn a_relay_crash_during_an_evacuation_with_5_percent_loss_raises_no_link_alarm() {
+    for seed in ["seed=51001", "seed=51008"] {
+        let count = crate::evacuation::run_evacuation(5, &[seed, "warm_up_s=10"]).false_alarm_count;
+        allow_failure(|| assert!(count == 0, "known issue: {seed} has {count} false alarms"));
+    }
+}
+
+#[test]
 fn several_new_emergencies_make_no_speech_late_in_a_full_cell() {
     let events = "events=[{at_s=0, action='raise_emergencies', count=20, over_s=2, for_s=30}]";
     check_seeds("limits/one-dispatch-change", 1..=3, &["duration_s=4", events], |_, report| {

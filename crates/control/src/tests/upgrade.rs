@@ -2,7 +2,7 @@
 
 use quayvox_protocol::distribution::{RelayReport, RelayToControl};
 use quayvox_protocol::storage::Entries;
-use quayvox_routing::operation::{AddExternalUser, AllowPages, RemovePatch, SetNodeRoom};
+use quayvox_routing::operation::{AddExternalUser, AllowPages, RemovePatch, SetEscalationTimeout};
 use quayvox_routing::{Change, Operation, Role};
 
 use super::cluster::{Cluster, build_add_node};
@@ -27,8 +27,8 @@ fn assert_upgrade_state(cluster: &mut Cluster, is_complete: bool) {
     cluster.add_user(1, &key);
     let expected_version = if is_complete { RULES_VERSION } else { RULES_VERSION - 1 };
     assert_eq!(cluster.get_node(1).get_state().rules_version, expected_version);
-    let operation = Operation::from(SetNodeRoom { node: "node1".into(), room: "a".into() });
-    let outcome = cluster.execute_request(1, Request::new("room", &Change::from(operation)));
+    let operation = Operation::from(SetEscalationTimeout { site: "north".into(), timeout_s: 60 });
+    let outcome = cluster.execute_request(1, Request::new("timeout", &Change::from(operation)));
     match is_complete {
         true => assert!(matches!(outcome, Outcome::Acknowledged(_)), "{outcome:?}"),
         false => assert_eq!(outcome, Outcome::Refused(Refusal::UpgradeIncomplete)),

@@ -48,6 +48,18 @@ A delay that begins between the two notices still looks like a queue. So the rel
 A ping of the old session that left together with `Attach` was answered by a reset, which arrived with `Attached` and ended the new session. The redial repeated that every 8 ms.
 It needs equal delays, and showed in a scripted test after an unrelated change of timing. A session now ignores resets in its first 100 ms.
 
+## A probe that shed speech
+
+The new start-up timing turned a single-seed test of a line with capacity for one copy red. The bug was older: a padding probe fills a limited line, and a sender that had lately found little spare
+capacity shed at the first sign of that queue, for 2 s. 10 of 48 seeds did so, both before and after the changes above. A lossless queue of under 60 ms now needs confirmation
+while the speech fits the measured capacity: 2 of 44 seeds shed, against 15 of the same, and none is under 99%.
+
+On a full line of 0.5 Mbit/s, important speech is under 99% on time in 3 of 32 seeds. It was 4 before that fix, and 0 before the changes above, with 2 of 100 further seeds. We did not find whether that is chance.
+
+## Datagrams of an idle headset
+
+On real processes, four headsets over 150 s: 3.36 a second with two relays at the site and 3.54 with four, against 3.28 and 3.29 for 0.2.1. That is 2.5% and 7.6% more.
+
 ## A crash on starved hosts
 
 The [run on 52 machines](full-size-run.md) had gaps of 1,120 ms at p99 and 3,940 at most, against 400 and 2,360 for 0.2.1. It kept no traces, but the simulator shows two ways in which dormant sessions add to a starved host's own loss.

@@ -54,7 +54,8 @@ impl Headset {
         let current = self.outputs.counters;
         let previous = std::mem::replace(&mut self.reported_counters, current);
         let link = self.connections.get_link_quality();
-        let [contended_percent, congested_percent] = self.connections.take_congestion_percents();
+        let [contended_percent, congested_percent] =
+            self.connections.link.controller.take_congestion_percents();
         let played_frame_count = current.played_frame_count - previous.played_frame_count;
         let total_delay_micros = current.total_delay_micros - previous.total_delay_micros;
         let statistics = ListenerStatistics {

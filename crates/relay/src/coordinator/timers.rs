@@ -23,9 +23,9 @@ pub(super) enum Timer {
     Pacing,
     /// Tells the headsets whose slots are due of a drain or a new topology.
     Announcements,
-    /// Reports changed sessions to the control nodes.
     /// See `Coordinator::answer_attach`.
     HeldAttachments,
+    /// Reports changed sessions to the control nodes.
     Report,
 }
 

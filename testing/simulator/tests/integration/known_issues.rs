@@ -91,6 +91,13 @@ fn a_full_line_keeps_important_speech_on_time() {
 }
 
 #[test]
+fn a_lift_resumes_within_1_s_on_a_line_with_half_the_capacity() {
+    check_seeds("wan-fallback", 137..=138, &["warm_up_s=3", "duration_s=7"], |_, report| {
+        assert_max_ms(report, find_group(report, "lift").silence_ms, 1000.0);
+    });
+}
+
+#[test]
 fn a_lift_stays_on_time_at_a_site_without_relays_on_a_slow_line() {
     check_seeds("wan-fallback", 1..=2, &["warm_up_s=3", "duration_s=60"], |_, report| {
         assert_on_time(report, find_group(report, "lift").on_time_percent);

@@ -42,8 +42,11 @@ fn run_limited(overrides: &[&str]) -> (History, Report) {
 
 #[test]
 fn a_line_with_capacity_for_one_copy_carries_all_speech() {
-    let (_, report) = run_limited(&["network.wan.capacity_mbit_s=1.2"]);
-    assert!(report.on_time_percent.cross_site.unwrap() >= 99.0);
+    (1..=8).into_par_iter().for_each(|seed| {
+        let (_, report) =
+            run_limited(&["network.wan.capacity_mbit_s=1.2", &format!("seed={seed}")]);
+        assert!(report.on_time_percent.cross_site.unwrap() >= 99.0, "seed {seed}");
+    });
 }
 
 #[test]

@@ -218,7 +218,7 @@ impl CapacityEstimator {
         } else if self.level == LineLevel::Clear {
             self.limit_line(now);
         } else {
-            return self.handle_congestion(now, observation, is_lossy);
+            return self.handle_congestion(now, observation, is_lossy, load);
         }
         false
     }
@@ -307,7 +307,19 @@ impl CapacityEstimator {
         now - self.queued_at < COPY_PROBE_INTERVAL
     }
 
-    fn handle_congestion(&mut self, now: LocalTime, latest: Observation, is_lossy: bool) -> bool {
+    fn handle_congestion(
+        &mut self,
+        now: LocalTime,
+        latest: Observation,
+        is_lossy: bool,
+        load: Load,
+    ) -> bool {
+        // While the speech fits, a short queue with no loss is that of a probe: this sender's or another's.
+        let may_be_probe = self.level == LineLevel::Limited
+            && latest.has_loss_reports
+            && !is_lossy
+            && latest.queueing_delay <= MAX_TOLERATED_DELAY
+            && load.admitted <= self.capacity;
         let was_full = self.was_full(now);
         let episode = self.episode.get_or_insert(Episode { started_at: now, ..Episode::default() });
         let is_unrelieved = if latest.has_loss_reports {
@@ -344,7 +356,8 @@ impl CapacityEstimator {
         // On a line that is known to be full, the first reduction needs no confirmation.
         // A further delay soon after a rebase shows that the rebase hid a standing queue.
         let is_expected = (was_full || now - self.rebased_at < COPY_PROBE_INTERVAL)
-            && episode.reduction_count + episode.unconfirmed_count == 0;
+            && episode.reduction_count + episode.unconfirmed_count == 0
+            && !may_be_probe;
         let awaits_loss = latest.has_loss_reports && latest.excess_loss.is_none() && !is_expected;
         let is_growing = growth > latest.allowance.as_secs_f32();
         let loss = latest.excess_loss.filter(|loss| *loss > 0.0);

@@ -10,6 +10,7 @@ import collections
 import contextlib
 import copy
 import dataclasses
+import gc
 import json
 import sys
 import tempfile
@@ -40,10 +41,9 @@ def record_scheduler_stalls(history: History, is_stopping: threading.Event) -> N
 def run_workload(
     clients: Clients, headsets: dict[str, Headset], arguments: argparse.Namespace
 ) -> None:
-    cluster, history, seed = clients.cluster, clients.history, arguments.seed
+    cluster, seed = clients.cluster, arguments.seed
     with ThreadPoolExecutor(16) as pool:
-        tasks = [pool.submit(record_scheduler_stalls, history, clients.is_stopping)]
-        tasks += [pool.submit(clients.run_reader, node, seed) for node in cluster.controls]
+        tasks = [pool.submit(clients.run_reader, node, seed) for node in cluster.controls]
         tasks.append(pool.submit(clients.run_replayer, seed))
         for index in range(len(clients.writer_locks)):
             tasks.append(pool.submit(clients.run_writer, index, seed))
@@ -110,7 +110,9 @@ def record_history(binary: Path, directory: Path, arguments: argparse.Namespace)
         for headset in headsets.values():
             headset.wait_until_ready()
         time.sleep(1)
-        history.start = time.time()
+        history.start, has_ended = time.time(), threading.Event()
+        threading.Thread(target=record_scheduler_stalls, args=(history, has_ended)).start()
+        cleanup.callback(has_ended.set)
         try:
             run_workload(clients, headsets, arguments)
             clients.record_audit_log()
@@ -167,7 +169,10 @@ def main() -> int:
     directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
     print(f"logs and history.json: {directory}", flush=True)
     binary = arguments.binary.resolve()
+    # A full collection stops the threads that feed the headsets' microphones and earpieces.
+    gc.disable()
     history = record_history(binary, directory, arguments)
+    gc.enable()
     (directory / "history.json").write_text(json.dumps(dataclasses.asdict(history)))
     return report_results(history, arguments.shard_count == 1 and not arguments.only)
 

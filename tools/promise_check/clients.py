@@ -220,7 +220,8 @@ class Clients:
 
     def record_audit_log(self) -> None:
         self.record_alerts()
-        arguments = ["audit", "--limit=10000"]
+        # Parsing a page holds the GIL.
+        arguments = ["audit", "--limit=2000"]
         while True:
             page = self.cluster.retry_ctl(*arguments)
             self.history.audit_records += page["records"]

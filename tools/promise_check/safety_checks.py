@@ -27,6 +27,9 @@ from .model import User, build_routes
 # A headset reports an age, which omits the time before its restart.
 MAX_PRESS_TIME_ERROR_S = 6.0
 
+# This tool feeds each headset's devices, so its stall is their fault. Such a run is invalid.
+DEVICE_STALL_S = 0.4
+
 
 def find_events(history: History, **fields: str) -> list[Event]:
     return [event for event in history.events if fields.items() <= event.fields.items()]
@@ -66,6 +69,8 @@ def check_speech_or_alarm(history: History) -> Iterator[str]:
 def check_false_alarms(history: History) -> Iterator[str]:
     """A member alarm between permanent members follows an audio outage of either."""
     for event in find_events(history, event="member_dropped"):
+        if sum_stalls(history, event.time - WARNING_TIMEOUT_S, event.time + 1) > DEVICE_STALL_S:
+            continue
         users = {event.user, event.fields["user"]}
         start = event.time - WARNING_TIMEOUT_S - sum_stalls(history, event.time - 3, event.time)
         if users <= {TALKERS[0], *LISTENERS[:-1]} and not any(

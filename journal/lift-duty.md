@@ -69,6 +69,8 @@ On real processes with 4 cores, `critical-120` was 99.998% and 99.995% on time. 
 
 ## What remains
 
+The simulator's `lift_faults.toml` had a false member alarm in 1 to 2 of 100 seeds. The one that was traced came from a relay that was cut off from the others. That is now detected sooner, but the rate was not measured again.
+
 Headsets and relays of 0.2.1 state no duty, so a relay infers one for them, in `assume_duty`, and converts the list in `flat_lists.rs`. Both can go with that release.
 
 ## The last speaker above 32 headsets

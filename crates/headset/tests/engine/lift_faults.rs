@@ -88,6 +88,25 @@ fn a_cut_over_the_headset_limit_alarms_within_2_s_although_a_relay_stops() {
 }
 
 #[test]
+#[should_panic(expected = "known issue:")]
+fn a_cut_over_the_headset_limit_alarms_within_2_s_although_both_of_its_relays_stop() {
+    let mut testbed = start_large_lift(THIRD + 1, 0);
+    testbed.advance_millis(15_000);
+    testbed.set_link_state(SIGNALLER, LinkState::Down);
+    testbed.advance_millis(800);
+    testbed.paused_relay = Some(0);
+    testbed.kill_relay(1);
+    let is_warned = |testbed: &Testbed| {
+        (DRIVER..=LAST).all(|index| list_lost_members(testbed, index).contains(&"user-0".into()))
+    };
+    testbed.advance_millis(1200);
+    let is_timely = is_warned(&testbed);
+    testbed.advance_millis(1000);
+    assert!(is_warned(&testbed));
+    assert!(is_timely, "known issue: the member alarm takes over 2 s");
+}
+
+#[test]
 fn the_last_speakers_departure_alarms_over_the_headset_limit_although_another_has_the_right() {
     let departures: [fn(&mut Testbed); 4] = [
         |testbed| power_off(testbed, SIGNALLER),

@@ -69,4 +69,4 @@ If the survivor stalls for over 60 ms, its headsets fall back, and a late one th
 ## What is still in the way
 
 - On a line with half the capacity that a site needs, about 1 seed in 100 has a crew's silence of just over 1 s. For 0.6 s the relays keep sending to the dead site's trunks, and retransmitting to them: 100 of the line's 187 kB/s.
-- A headset with no dormant session yet, on a link that is 50 ms late, needs over 1 s: probes, a handshake and the first pings are five round trips of 130 ms. A queue also defers its handshake.
+- A headset with no dormant session yet, on a link that is 50 ms late, needs about 2 s: probes, a handshake and the first pings are five round trips of 130 ms. A queue also defers its handshake.

@@ -339,3 +339,18 @@ fn a_crash_just_after_a_headsets_start_costs_at_most_200_ms() {
         assert!(silence_millis <= 200, "{silence_millis} ms at {offset_millis} ms");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue:")]
+fn a_late_headset_with_no_dormant_session_falls_back_within_1_s() {
+    let mut testbed = start_settled(2, 1);
+    testbed.black_hole_relay = Some(1);
+    testbed.restart_client(LISTENER);
+    testbed.advance_millis(6000);
+    let silence_millis = measure_silence_millis(&mut testbed, |testbed| {
+        testbed.clients[LISTENER].profile = create_clean_link(50.0);
+        testbed.black_hole_relay = None;
+        testbed.kill_relay(0);
+    });
+    assert!(silence_millis <= 1000, "known issue: the fallback takes {silence_millis} ms");
+}

@@ -41,6 +41,16 @@ Rows hold names, since a user can be removed and a restore reassigns ids. A mark
 took a missing person off the search. A withdrawal is now a further row with the next serial, which needed no change to the relays.
 A restore keeps the running evacuations, and takes only ended ones from its backup: an active one there may have ended since, and relays offer it again if it has not.
 
+## After a rollback
+
+A relay deleted a roll call a minute after its end was logged, but kept the evacuation. After a rollback of every control disk, the evacuation therefore returned with an empty or partial roll call, which listed people who had confirmed as not reached.
+
+| Option | Result |
+| --- | --- |
+| Keep each roll call, and send it on each new connection, as an open one is | Up to 16 roll calls to each control node after each reconnection, on lines that carry speech. Not built |
+| Put them in the relays' encrypted copy | Each batch of rows would take a version during the evacuation. Not built |
+| **Archive it on the relay, and reopen it when a control node announces that end again** | Kept. It needs no new message, and sends nothing in normal operation. A relay that is out of reach at that announcement does not return its entries. The first version sent it once, and lost it if the control nodes failed again before its rows were logged |
+
 ## Size
 
 One site on real processes, with idle load-test headsets. The cluster, the headsets and Chromium shared three cores of a busy machine, so the wall times are upper bounds. One run each.

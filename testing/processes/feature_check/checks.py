@@ -8,9 +8,11 @@ from testbed import HOST_LOAD_PROBLEMS, format_time, parse_time
 
 from .history import (
     CREW_TALKERS,
+    EMPTY_DISK_FAULT,
     ESCALATION_TIMEOUT_S,
     EVACUATED_HEADSETS,
     FIXED_ROUTES,
+    FULL_ROLLBACK_FAULT,
     Change,
     Interval,
 )
@@ -220,7 +222,12 @@ def check_evacuation_end(history):
                 yield f"{name} sounded the evacuation after the all-clear at {time}"
 
 
-@mutate_with(lambda history: remove_events(history, "Restarter", "evacuation_started"))
+def silence_restarter(history):
+    remove_events(history, "Restarter", "evacuation_started")
+    history.restarts.append(Interval(history.start, history.end))
+
+
+@mutate_with(silence_restarter)
 def check_evacuation_after_restart(history):
     for run, evacuation in product(history.restarts, history.evacuations):
         start = max(run.start, evacuation.ordered_at)
@@ -315,7 +322,11 @@ def check_final_records(history):
         if has_escalated and not alert["escalated"]:
             yield f"{alert} is not listed as escalated"
     final_roll_calls = {item["evacuation"]["id"]: item for item in history.roll_calls}
-    for evacuation in history.evacuations[-len(history.roll_calls) :]:
+    # The documented limit: an entry is lost with its relay's disk and every control disk.
+    starts = {fault.name: fault.start for fault in history.faults}
+    emptied_at = starts.get(EMPTY_DISK_FAULT, 0)
+    lost_before = emptied_at if emptied_at < starts.get(FULL_ROLLBACK_FAULT, 0) else 0
+    for evacuation in (item for item in history.evacuations if item.start > lost_before):
         final = final_roll_calls.get((evacuation.roll_call["evacuation"] or {}).get("id"))
         if not final or list_confirmed(final) != list_confirmed(evacuation.roll_call):
             time, confirmed = (

@@ -13,6 +13,7 @@ EVACUATED_HEADSETS = [
     *["Day", "Night", "Pool", "Driver", "Signaller", "Dora", "Lorry (guest)", "Clerk"],
 ]
 ESCALATION_TIMEOUT_S = 2
+EMPTY_DISK_FAULT, FULL_ROLLBACK_FAULT = "relay and control disks empty", "rollback to the start"
 
 
 @dataclass

@@ -12,7 +12,15 @@ from functools import partial
 from testbed import parse_time, require, wait_until
 from testbed.radio import wait_for_bridge
 
-from .history import EVACUATED_HEADSETS, Emergency, Evacuation, Interval, Listing
+from .history import (
+    EMPTY_DISK_FAULT,
+    EVACUATED_HEADSETS,
+    FULL_ROLLBACK_FAULT,
+    Emergency,
+    Evacuation,
+    Interval,
+    Listing,
+)
 from .port import COMMAND_TIMEOUT_S, NUMBERS
 
 FAULT_DURATIONS_S = (1, 8)
@@ -99,13 +107,11 @@ class Rounds:
             "majority and a relay paused": partial(self.pause_nodes, [*controls[:2], "north-1"]),
             "room lost": partial(self.kill_nodes, ["north-2", "south-2", "control-2"], "rebooted"),
             "north's relays killed": partial(self.kill_nodes, ["north-1", "north-2"]),
-            "relay and control disks empty": partial(
-                self.kill_nodes, ["north-1", "control-1"], "empty"
-            ),
+            EMPTY_DISK_FAULT: partial(self.kill_nodes, ["north-1", "control-1"], "empty"),
             "bridge and a relay killed": self.kill_bridge,
             "site cut": self.cut_site,
             "cluster rebooted": self.reboot_cluster,
-            "rollback to the start": partial(self.roll_back_controls, "start"),
+            FULL_ROLLBACK_FAULT: partial(self.roll_back_controls, "start"),
             "rollback by a round": partial(self.roll_back_controls, "previous", ["north-2"]),
         }
 

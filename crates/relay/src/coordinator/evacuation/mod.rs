@@ -167,6 +167,9 @@ impl Coordinator {
         source: EvacuationSource,
         copies: Evacuations,
     ) {
+        if matches!(source, EvacuationSource::Control(_)) {
+            self.evacuations.roll_calls.reopen_archived(&copies.evacuations);
+        }
         let answers =
             Evacuations::from_iter(self.merge_evacuations(now, source, copies.evacuations));
         match source {

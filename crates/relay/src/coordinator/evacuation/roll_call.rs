@@ -7,7 +7,8 @@ use prost::Message;
 use quayvox_protocol::access::{PRESENCE_TIMEOUT, Recency, get_device_tag};
 use quayvox_protocol::distribution::RelayToControl;
 use quayvox_protocol::evacuation::{
-    EvacuationId, EvacuationReport, RollCall, RollCallEntry, RollCallKey, RollCallProgress,
+    Evacuation, EvacuationId, EvacuationReport, RollCall, RollCallEntry, RollCallKey,
+    RollCallProgress,
 };
 use quayvox_protocol::storage::Entries;
 use quayvox_protocol::time::LocalTime;
@@ -24,7 +25,10 @@ use crate::coordinator::store::Store;
 /// Followed by the evacuation's id and the entry's key.
 const KEY_PREFIX: &[u8] = b"roll/";
 const KEY_END: &[u8] = b"roll0";
-/// A roll call is deleted once its end is logged, and a control majority has been reachable this long.
+/// Followed by the evacuation's id.
+const ARCHIVE_KEY_PREFIX: &[u8] = b"roll-archive/";
+const ARCHIVE_KEY_END: &[u8] = b"roll-archive0";
+/// A roll call is archived once its end is logged, and a control majority has been reachable this long.
 const RETENTION: Duration = Duration::from_secs(60);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -39,6 +43,8 @@ struct HeldRollCall {
 #[derive(Default)]
 pub(super) struct RollCalls {
     by_evacuation: BTreeMap<EvacuationId, HeldRollCall>,
+    /// Kept as long as their evacuations, and not sent unless they are reopened.
+    archive: BTreeMap<EvacuationId, RollCall>,
     /// The latest access point of each headset that has reported one to this relay.
     bssids: BTreeMap<(UserId, HeadsetId), u64>,
     sweep_at: LocalTime,
@@ -47,6 +53,10 @@ pub(super) struct RollCalls {
 fn build_key(id: EvacuationId, (user, subject, headset): RollCallKey) -> Vec<u8> {
     let words = [id.site, user, subject, headset].map(u32::to_be_bytes);
     [KEY_PREFIX, &id.nonce.to_be_bytes(), words.as_flattened()].concat()
+}
+
+fn build_archive_key(id: EvacuationId) -> Vec<u8> {
+    [ARCHIVE_KEY_PREFIX, &id.nonce.to_be_bytes(), &id.site.to_be_bytes()].concat()
 }
 
 fn write_entry(store: &mut Store, id: EvacuationId, entry: &RollCallEntry) {
@@ -68,6 +78,9 @@ impl RollCalls {
             let held = roll_calls.by_evacuation.entry(id).or_default();
             held.entries.extend(entries.into_iter().map(|entry| (entry.get_key(), entry)));
         }
+        let values = entries.range(ARCHIVE_KEY_PREFIX.to_vec()..ARCHIVE_KEY_END.to_vec());
+        let archived = values.filter_map(|(_, value)| decode_entry::<RollCall>(value));
+        roll_calls.archive = archived.map(|roll_call| (roll_call.id, roll_call)).collect();
         roll_calls
     }
 
@@ -76,6 +89,15 @@ impl RollCalls {
             id: *id,
             entries: held.entries.values().cloned().collect(),
         })
+    }
+
+    /// A control node announces each end that enters its log. For an archived roll call, that is the
+    /// second time, so the control disks have rolled back and lack its entries.
+    pub fn reopen_archived(&mut self, announced: &[Evacuation]) {
+        for copy in announced.iter().filter(|copy| !copy.is_active()) {
+            let Some(RollCall { id, entries }) = self.archive.remove(&copy.id) else { continue };
+            entries.into_iter().for_each(|entry| self.merge_entry(id, entry));
+        }
     }
 
     fn has_entry(&self, id: EvacuationId, key: RollCallKey) -> bool {
@@ -251,6 +273,14 @@ impl Coordinator {
             self.list_lost_headsets(now);
         }
         let (state, store) = (&mut self.evacuations, &mut self.replica.store);
+        let archive = &mut state.roll_calls.archive;
+        archive.retain(|id, _| {
+            let is_known = state.table.get_evacuation(*id).is_some();
+            if !is_known {
+                store.set_entry(build_archive_key(*id), Vec::new());
+            }
+            is_known
+        });
         state.roll_calls.by_evacuation.retain(|id, held| {
             let evacuation = state.table.get_evacuation(*id);
             let is_closed = evacuation.is_none_or(|held| !held.is_active() && held.is_logged);
@@ -260,6 +290,11 @@ impl Coordinator {
                 held.entries
                     .keys()
                     .for_each(|key| store.set_entry(build_key(*id, *key), Vec::new()));
+                // A mark after the end may reopen a roll call.
+                let archived =
+                    archive.entry(*id).or_insert(RollCall { id: *id, entries: Vec::new() });
+                archived.entries.extend(std::mem::take(&mut held.entries).into_values());
+                store.set_entry(build_archive_key(*id), archived.encode_to_vec());
                 return false;
             }
             if held.changed_keys.is_empty() || state.unreported.contains_key(id) {

@@ -35,8 +35,8 @@ class RouteClient:
         self.sync_people()
         self.apply_roster()
 
-    def send_change(self, *arguments):
-        return self.port.retry_ctl(*arguments, "--confirm", "--wait", writer="routes")
+    def send_change(self, *arguments, **options):
+        return self.port.retry_ctl(*arguments, "--confirm", "--wait", writer="routes", **options)
 
     def write_table(self, header, rows):
         path = self.port.cluster.directory / f"table-{next(self.serials)}.csv"
@@ -74,9 +74,12 @@ class RouteClient:
 
     def run_undo_after_rename(self):
         channels = {number: person.channels for number, person in self.people.items()}
-        version = self.apply_roster()
+        rollback_count, version = self.port.rollback_count, self.apply_roster()
         self.rename_person()
-        self.send_change("undo", str(version))
+        if not self.send_change("undo", str(version), expected_error="is not in the audit log"):
+            # The documented limit: a rollback can leave a gap in the audit log.
+            assert self.port.rollback_count > rollback_count, f"version {version} has no record"
+            return
         for number, person in self.people.items():
             person.channels = channels[number]
 

@@ -56,7 +56,7 @@ class Port:
         self.writer_locks = {"routes": threading.Lock(), "records": threading.Lock()}
         # It is held while the pooled device's holder must not change.
         self.holder_lock, self.holder_number = threading.Lock(), POOL_NUMBERS[0]
-        self.headsets = {}
+        self.headsets, self.rollback_count = {}, 0
         cluster.declare_nodes(("north", "north", "south"), {"north": 2, "south": 2}, 1)
         bridge = cluster.declare_node("bridge-1", "north")
         cluster.launch_nodes()

@@ -92,6 +92,7 @@ class Rounds:
                 require(have_relays_caught_up, "the relays' versions")
                 names = [node.name for node in self.cluster.controls]
                 recovery.enter_context(self.kill_nodes(names, tag))
+                self.port.rollback_count += 1
             with self.kill_nodes(relay_names):
                 yield
 

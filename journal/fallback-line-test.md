@@ -56,6 +56,20 @@ while the speech fits the measured capacity: 2 of 44 seeds shed, against 15 of t
 
 On a full line of 0.5 Mbit/s, important speech is under 99% on time in 3 of 32 seeds. It was 4 before that fix, and 0 before the changes above, with 2 of 100 further seeds. We did not find whether that is chance.
 
+## Results on new seeds
+
+Simulated at `a980e673`; `drain-crash` and `shift-crash` also have the probe's fix. Bold figures miss their target.
+
+| Scenario | Seeds | Target | Longest silence | Share |
+| --- | --- | --- | --- | --- |
+| `both-relays-cells` | 401-405 | 600; 99.3% played | 220-340 | 99.78-99.87% |
+| `site-loss-critical` | 401-405 | 500; 99.5% played | 260-340 | 99.82-99.87% |
+| `drain-crash` | 501-524 | 200 | At most 140. An earlier build had 220 in 1 of 48 seeds | |
+| `shift-crash` | 501-503 | 200; 99.9% on time | **260**, **280**, 160 | 99.97% |
+
+Before these changes, `shift-crash` had 120, 260 and 380 ms. Its two worst listeners had started 0.1 s before the crash, and had no standby yet. A starting headset now dials its standby
+at once, and needs no grace for it. What causes the remaining silences was not traced. Neither sizing of the load test's relays was measured for this entry.
+
 ## Datagrams of an idle headset
 
 On real processes, four headsets over 150 s: 3.36 a second with two relays at the site and 3.54 with four, against 3.28 and 3.29 for 0.2.1. That is 2.5% and 7.6% more.

@@ -68,3 +68,18 @@ We had expected the evacuation to need batches or less repair. It needed more re
 - Beside a saturated upload, requests compete with it. `critical-120` is then 98.6% on time, against 98.9% before; an evacuation with 5% loss is still far past the cell's capacity (about 60%).
 - An all-call on a channel with no priority gets rule 1 only once its cell counts as busy.
 - A relay sends speech to a silent session for 15 s. If a whole cell restarts and chooses other relays, that is a third of its downlink.
+
+## What stands in the way
+
+Seeds 51001 to 51020 at `a980e673`.
+
+| Miss | Measurement | Cause, and the next step |
+| --- | --- | --- |
+| The evacuation with 5% loss and a relay's crash | 18 of 20 seeds; the others have 98.0% and 98.9% of the voice, and one false link alarm each | Not traced. One alarm came 0.7 s after the crash, and one as the voice began. Probably the retries to the dead relay use up the ping budget, which the last 250 ms before an alarm should bypass |
+| `critical-120` at 40 per access point | 19 of 20; the other 99.75% | Not traced. In earlier misses, a talker's one or two lost datagrams had started lasting batches, which are late behind a burst to 40 listeners |
+| `cell-overload`'s lifts | 18 of 20, at worst 98.1%; 4 of 6 other seeds before | At 65% of airtime, the cell still collapses for a second or two |
+| `cell-hidden` | 19 of 20; mean 99.32%, against 99.40 on 6 other seeds before | Not traced |
+| `bursty-wifi` on site | 93.91%, and 93.99% and 94.20% on an earlier build | The link's own limit is 94.4%, and a seed's outages move it by 0.3 points, so some seeds will miss 93.9 |
+| 72 headsets of one access point restart | Speech is on time 7 to 8 s after they start (1 seed) | Their first round trips have a queue, so they take their links for slow, and send copies |
+
+`hidden-crash-small` plays 94.9%: three quarters of the way from 87% to [the limit](hidden-talkers.md) of 97.1%. Group-addressed speech is still [arithmetic only](group-addressed-muster.md).

@@ -88,7 +88,7 @@ Lowering it for every frame would hide the evacuation behind an open microphone 
 
 ## Lines
 
-Lines first played no evacuation, because a siren would drown a call to the fire brigade, and must not go out on marine VHF. But a worker with only a TETRA radio is at the site too.
+Lines first played no evacuation, because a siren would drown a call to the fire brigade, and must not go out on marine VHF. But a worker with only a TETRA radio is at the site too. The slot for an emergency number still plays none.
 
 | Option | Judgement |
 | --- | --- |

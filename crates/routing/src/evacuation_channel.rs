@@ -28,6 +28,8 @@ impl User {
     /// that it leads to, if there is one, wherever its bridge is.
     pub fn hears_evacuation(&self, site: SiteId, is_near: bool) -> bool {
         match &self.line {
+            // Its far end is a rescue service, which must hear the emergency's voice.
+            Some(slot) if slot.is_for_emergencies() => false,
             Some(slot) => {
                 !slot.line.ignores_evacuations && self.site.map_or(is_near, |own| own == site)
             }

@@ -279,6 +279,15 @@ fn an_emergency_number_adds_a_slot_beside_those_of_max_calls() {
 }
 
 #[test]
+fn the_call_to_an_emergency_number_hears_no_evacuation() {
+    let line = Line { emergency_number: Some("112".into()), ..build_telephone("Phone", 1) };
+    let snapshot = put_line(&create_port(), "", line, 1).unwrap();
+    let site = *snapshot.topology.sites.keys().next().unwrap();
+    let users = ["Phone", "Phone #0"].map(|name| snapshot.find_user(name).unwrap());
+    assert_eq!(users.map(|user| user.hears_evacuation(site, true)), [true, false]);
+}
+
+#[test]
 fn a_line_hears_the_evacuations_of_its_own_site_unless_it_ignores_them() {
     let site = Some("south".into());
     let operations = vec![

@@ -240,6 +240,19 @@ fn speech_is_whole_1_s_after_a_relays_restart_that_follows_a_queue() {
     });
 }
 
+#[test]
+fn overlapping_faults_give_a_lift_no_false_alarm() {
+    check_seeds(
+        "../testing/simulator/tests/integration/lift_faults",
+        398..=398,
+        &[],
+        |_, report| {
+            let count = report.false_alarm_count;
+            assert!(count == 0, "known issue: false_alarm_count is {count}");
+        },
+    );
+}
+
 /// A path relative to `scenarios/`.
 const RELAY_OVERLOAD: &str = "../testing/simulator/tests/integration/relay_overload";
 

@@ -163,11 +163,13 @@ def test_a_page_with_throttled_timers_fails_over_and_sounds(console, cluster, cr
 
 
 def test_an_acknowledged_row_holds_one_acknowledgement(console, crew, talker):
+    row = console.page.locator(".alerts .banner", has_text=f"{crew.talker}: acknowledged")
     for count in [1, 2]:
         talker.send_command("emergency")
         console.click_button("Acknowledge")
         wait_until(lambda count=count: len(talker.find_events("emergency_acknowledged")) == count)
-    row = console.page.locator(".alerts .banner", has_text=f"{crew.talker}: acknowledged")
+        # The headset can learn it first, while the page still has the previous alert's button.
+        expect(console.page.get_by_role("button", name="Acknowledge", exact=True)).to_have_count(0)
     assert "pressed 2 times" not in row.inner_text()
 
 

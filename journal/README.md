@@ -154,6 +154,7 @@ were written; the [manual](../docs) describes it now. [bugs/](bugs) has notes on
 - [Verdicts on tests that were changed after a failure](changed-tests.md)
 - [The baseline](baseline.md)
 - [Measurements of 0.1.0](first-release-figures.md)
+- [Measurements between 0.2.0 and 0.3.0](earlier-figures.md)
 - [The time of `make test`](ci-time.md)
 
 ## Signalling and airtime

@@ -81,7 +81,7 @@ Stopping every process three times for 180 ms gave gaps of that size both before
 
 ## Commit 75be001 against it
 
-One run each, on the 16-vCPU machine of `docs/results.md`. The new code's `peak` run is the one in which the load test stalled.
+One run each, on a machine of 16 vCPUs. The new code's `peak` run is the one in which the load test stalled.
 
 | | Baseline | 75be001 |
 | --- | --- | --- |

@@ -64,5 +64,14 @@ time for which wind was lowered. The check therefore starts at 3 dB above the no
 
 ## On other material
 
-`tools/measure_intelligibility.py` has other recordings, voices, machines and seeds, and runs real headsets. `docs/results.md` has its figures.
-On it, 0.2.1 had 83.6% word errors with four microphones, and 2.2% with one.
+`tools/measure_intelligibility.py` has other recordings, voices, machines and seeds, and runs real headsets.
+
+`tools/measure_intelligibility.py --seed 9`, one run: real headsets with open microphones, of which one has speech, each in its own port noise at 10 dB SNR. The word errors are
+those of the model `openai/whisper-base`; no person listened.
+
+| Measure | 0.2.1 | 0.3.0 |
+| --- | --- | --- |
+| Word errors with four microphones, % of 1,365 (target 14) | 83.6 | 4.2 |
+| With one, % of 455 | 2.2 | 1.8 |
+
+In 300 s of each of five noises, the gain stays at 0 dB (target 1). A voice that is 14 dB too quiet has 12 to 13 dB after 15 s (`--seed 8`).

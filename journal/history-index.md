@@ -9,7 +9,7 @@ There were three causes:
 2. `explain` decoded the whole log to list a user's changes, and `undo` did so twice, to look for renames and for repeated operations.
 3. If the user had changed since, `undo` replayed every later change, to see whether one had touched the same membership.
 
-[Results](../docs/results.md#a-full-audit-log) has the times before and after. The background thread costs about 3 s of CPU time for a full log; in a load test of very large batches it took a tenth of all CPU time.
+[The last section](#a-full-audit-log) has the times before and after. The background thread costs about 3 s of CPU time for a full log; in a load test of very large batches it took a tenth of all CPU time.
 
 ## Snapshots
 
@@ -37,3 +37,15 @@ is kept then fails, the whole replay runs. A test compares the two replays on ra
 
 With all of the above, `explain --at` still took 2.2 s. It lists the route's changes within 30 s of that time, and so replayed whatever else happened then, which at a shift change is
 everyone's move. It now omits other users' moves and mutes too. A rename, or a pooled device as one of the pair, still takes the exact replay.
+
+## A full audit log
+
+`tools/history_benchmark.py --batch-size 80`: 9,000 users and 430,000 moves, on 4 vCPUs. Each range is of the slowest command of a run, with the start of `ctl`, in ms (target 500).
+`33698cb2` has 8 commands on each of seeds 1 to 3; 0.2.1 has 2 on each of two seeds, because a third ran out of time. After a restart, a node needs some seconds to index its log.
+
+| Command | 0.2.1 | `33698cb2` |
+| --- | --- | --- |
+| `explain`, during three emergencies | **12,400-13,100** | 186-286 |
+| `explain --at` | **3,800-4,700** | 205-250 |
+| `effect` | **2,100-2,500** | 65-77 |
+| `undo` | **5,900-6,500** | 88-131 |

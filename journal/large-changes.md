@@ -121,3 +121,29 @@ Freeing the previous large change's base when the next preparation starts was no
 - With staged batches, the crowded cell of random seed 770108 collapses 9 s after the last batch, and passes without them. The cause is not known; no promise is violated.
 
 [Results](../docs/results.md#control-group) has the final figures.
+
+## The first design against 0.2.1
+
+`tools/control_benchmark.py` with 90,000 users, on a machine of 32 vCPUs: three runs of each build, not in turn, with two rosters in each.
+
+| Measure (target) | 0.2.1 | `959f59ff` |
+| --- | --- | --- |
+| Slowest mute to take effect during a roster that moves everyone, ms (300) | **2,994-3,467** | 181-254, and once **339** |
+| The same during their import; during 56,000 joins | **1,649-2,714**; **1,351-1,453** | 154-210; 108-112 |
+| That roster, s (1.5) | **3.27-3.67** | 1.37-1.48, and once **1.53** |
+| Import, s | 3.3-3.6 | 2.1-2.3 |
+| Changes a second, to a small channel; to one of 56,000 users | 4,214-4,485; **38-43** | 4,799-5,459; 4,601-5,166 |
+| Restart of a control node, s (1.5) | **2.18-3.36** | 1.25-1.34 |
+| Its peak memory, MB (350) | **596-685** | **382-418** |
+
+The rest are single runs, of that build or `74dfae93`. With 200,000 users and default timeouts, the import takes 5.3 s, the roster 3.7 s and a restore 7.9 s; the slowest mute
+during the roster takes 460 ms, a control node 808 MB, and the refusal of a further user 0.08 s. Behind 6,500 joins on a line of 2 Mbit/s, simulated, the slowest mute takes 329 ms.
+`ten-times` adds and enrols its users, on 125 servers, in **24 s** (8).
+
+In `tools/people_benchmark.py`, a sync of 90,000 rows (target: 3 s) takes **3.08 s** if all are new, 2.98 s with 25% of each kind of change, 0.91 s with 0.5%, and 0.72 s with none.
+A shift of 45,000 people takes 0.86 s, and its replacement 1.04 s.
+
+| Scenario | Simulated | Real processes |
+| --- | --- | --- |
+| `limits/large-batch` | Slowest mute 45 ms | 99.996% on time; slowest mute **915 ms** (300) |
+| `limits/moves-20000` | Meets its targets | All are acknowledged. **97.2%** on time (99.5); p99 **657 ms** to acknowledge and **1,363 ms** to effect (300). With `--threads 14`: **99.1%**, **2,240** and **761 ms** |

@@ -47,7 +47,7 @@ The old merge is in `state/replay/restore/`, because released logs hold such ent
 ## Cost
 
 `tools/control_benchmark.py --steps restore` moves 90,000 users back, returns 9,000, and reverts a rename, a removal and a patch of channels, while another client mutes.
-These are single runs with all 13 nodes on three shared cores, and 0.3.0 in the dev profile; the [results](../docs/results.md) have quiet figures.
+These are single runs with all 13 nodes on three shared cores, and 0.3.0 in the dev profile.
 
 | | Restore | Slowest mute |
 | --- | --- | --- |

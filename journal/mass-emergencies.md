@@ -60,7 +60,7 @@ The first run had a p99 of 1.9 s with idle relays. The scheduler drew senders wi
 press by up to 2 s while the first one's siren sounds. It now draws 2,000 different users, which is the heavier load.
 
 With voice, the load test sized its threads from a warm-up that has no open microphone, and 28% of its timers were late. Sized from the scenario, 13% still are, so the
-real processes have no valid run with 2,000 talkers yet. [Results](../docs/results.md#mass-emergencies) has the figures. The siren's median of 32 ms is 4 ms in the simulator; I take the rest for the
+real processes have no valid run with 2,000 talkers yet. [The last section](#on-real-processes) has the figures. The siren's median of 32 ms is 4 ms in the simulator; I take the rest for the
 coordinator's limit on wake-ups, but have not measured that.
 
 ## The console
@@ -75,3 +75,17 @@ These are from a development build on five cores of a busy machine, so they are 
 
 The page already met its targets in the first case, so the changes were on the control node: it finds changed presence from the difference between two session maps, instead of listing every
 online user 20 times a second, and compresses the stream, whose first message has 3.3 MB. Neither gain was measured by itself.
+
+## On real processes
+
+`quayvox loadtest scenarios/limits/mass-emergency.toml` on 20 of one machine's 32 vCPUs, seeds 4201 to 4203, the builds in turn: 2,000 emergencies in 10 s among 2,500 headsets.
+Two runs of 0.2.1 were invalid, and its harness lets about 1,400 users make the presses.
+
+| Measure | 0.2.1 | `33698cb2` |
+| --- | --- | --- |
+| From a press to the dispatcher's siren, p99, ms (500) | **13,700-22,200** | 38-40 |
+| On time, % (99.9) | **94.8-95.0** | 99.997-99.999 |
+| False alarms (0); violations of promise 8 | **6,175-6,902; 1,294-2,382** | 0; 0 |
+
+`limits/mass-emergency-voice` adds the 2,000 open microphones. It met its targets in the simulator, on seeds 4201 and 4202. On 32 vCPUs, **both runs of `4f390617` were invalid**, with 13% of the harness's timers late:
+sirens took 46-47 ms at p99 with no false alarm or violation, but **96.8-97.2%** of other speech was on time, and **71-74%** of the crews' emergency voice (95).

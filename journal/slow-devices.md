@@ -6,7 +6,7 @@ Every figure assumed 5 ms for microphone and earpiece. With 15 ms, 1.4% was on t
 The listener kept 18 ms for the network whatever its devices took, so nearly everything played, a few milliseconds late. Under 40 ms outages, 93.1% was on
 time, and a frame that missed its time by 1 ms was lost whole.
 
-All figures here are simulated, on 2 seeds unless stated. [Results](../docs/results.md) has those of real processes.
+Figures are simulated, on 2 seeds unless stated, except in [the last section](#on-real-processes).
 
 ## Spending the deadline
 
@@ -100,3 +100,18 @@ On three new seeds, CELT had 0.938 and PESQ 2.73; SILK with the hint 0.937 and 2
 sound. The hint is not used. At 24 kbit/s CELT lost 0.003, and at 40 it gained 0.0015. Both late repairs share datagrams that leave anyway.
 
 A frame that started up to 3 ms late used to play whole, which made the next 30 frames late. Outside batches it now skips its overdue samples.
+
+## On real processes
+
+`quayvox loadtest` on one idle machine of 32 vCPUs, seeds 901 to 903, both builds in turn, for 10 s; `bursty-wifi` ran for 20 s with no events. Each run was valid, with no violation.
+The 0.3.0 build was `5926443b`, before headsets told outages from collisions. With that, the simulator gives `bursty-wifi` 93.95% to 94.10% on three seeds.
+
+| Scenario | On time on site, %: 0.2.1 | 0.3.0 (target) | Datagrams per pair: 0.2.1 | 0.3.0 (target) |
+| --- | --- | --- | --- | --- |
+| `limits/devices-15-ms` | 4.9-6.9 | 99.98-99.997 (99.7) | 2.16-2.22 | 2.66-2.73 (3) |
+| `limits/devices-20-ms` | 0.0-0.1 | 99.991-99.998 (99) | 2.17-2.26 | 2.78-2.86 (3) |
+| `bursty-wifi` | 92.8-93.1 | **93.4**, 94.0 and **93.7** (93.9) | 1.52-1.55 | 1.52-1.58 |
+| `peak` | 99.994-99.996 | 99.997-99.999 (99.99) | 1.36-1.37 | 1.35-1.36 (1.4) |
+
+`tools/measure_outage_speech.py --pair-count 4`, one run each on different seeds, with 5% loss in outages of 40 ms: ESTOI is 0.922 with 0.2.1 and 0.945 with 0.3.0 (target 0.935).
+Word errors are 5.9% and 4.4% of 708.

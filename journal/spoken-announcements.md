@@ -37,7 +37,7 @@ Word errors of `openai/whisper-base` in 16 phrases of 57 words, in quiet and in 
 | flite `rms` | 14 | 11 |
 | flite `slt` | 2 | 17 |
 
-We had meant to use espeak-ng alone. English now uses flite's `slt` if it is installed and the text is ASCII, and otherwise `en-gb`. The [results](../docs/results.md#announcements) are
+We had meant to use espeak-ng alone. English now uses flite's `slt` if it is installed and the text is ASCII, and otherwise `en-gb`. The [results](#recognition) are
 of other phrases, on a real headset's output.
 
 Danish is a miss. With `whisper-small`, ten phrases had 31 errors in 34 words; gaps between words, or 125 words a minute, gave 30. The transcripts are close in sound ("Opkælfer med til Asen" for
@@ -56,3 +56,13 @@ speech that the talker's detector misses. A paused phrase goes back 0.5 s. An al
 
 Words that wait can become false. So each topic has one slot, whose next text replaces the last, and an alarm's words are withdrawn when it clears. Words about an event expire after 10 s; the channel's
 name never does.
+
+## Recognition
+
+`tools/measure_announcements.py`, one run for each language: 22 phrases from a real headset's output, for its channel, a caller, an emergency and a lost member. The recognizer is
+`openai/whisper-base`, whose accuracy on human Danish we have not measured; no person listened. A phrase is *identified* if its transcript is nearer to it than to the other 21.
+
+| Voice | Word errors in quiet; in engine noise at 10 dB SNR | Identified |
+| --- | --- | --- |
+| English, flite | 3; 20 of 84 | 21; 20 |
+| Danish, espeak-ng | 64; 82 of 82 | 10; 8 |

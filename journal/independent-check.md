@@ -355,3 +355,68 @@ storage checks. There were two violations.
 | `liveness` | 1679, 5487, 7373, 8143, 9191, 20791, 22319, 29031, 65527, 65825, 67939, 75788, 82863, 89983 | A damaged control majority, where only the talker holds a revision; hidden stations that lose a whole burst |
 | `false_effect` | 14402, 14986, 22856, 37455, 44607, 47723 | A relay that restarts from an older or damaged disk serves a listener that missed the change |
 | Invalid: too little talk | 14551, 16215 | Not examined |
+
+## All features together, before 0.3.0
+
+`tools.promise_check` has no evacuation, webhook, guest, pooled device, line, roster, schedule, partition or packet loss. A model that wrote none of those features added a second recorder:
+
+```sh
+QUAYVOX=target/release/quayvox .venv/bin/python testing/processes/check_features.py --seed 1
+```
+
+It runs two sites with 3 control nodes, 4 relays in two rooms, a recorder and a bridge. The clients are 14 headsets with 5% loss each way (two guests, a pooled device, a lift, two dispatchers), a softphone, an RTP radio and a webhook receiver.
+One client changes 1,000 people, and models each result: syncs, `roster --replace`, an undo and a schedule across a rename, sign-ins, and live restores. Another adds and removes accounts, tokens and schedules.
+Each of 11 rounds has one fault, an evacuation, an emergency and a headset's restart; in about half of them, the acknowledgement and the all-clear come during the fault.
+The faults include a cut between the sites, the loss of a room, a reboot of every control node and relay, and two rollbacks of every control disk. Each check must also report a corrupted copy of the record.
+
+| Promise | Source in `docs/` | `check_` function |
+| --- | --- | --- |
+| Each acknowledged change has its result, and one version, through rollbacks and restores | promises, 1; people; rosters | `routes`, `versions` |
+| No account, token or schedule is lost, and no removed one returns | promises, 1 | `records`, `final_status` |
+| No unrouted talker plays after `--wait`; a restore revives no leaver's or guest's headset | promises, 2; operations | `unrouted_audio` |
+| Headsets' and callers' speech has no gap over 1 s, with no majority and during a restore too | promises, 4 and 5; bridge | `audio_gaps` |
+| A lift alarms within 2 s of the loss of every relay, and at no other time | promises, 6 | `lift_alarms` |
+| An emergency arrives, escalates, skips guests, ends once, and stays on record | promises, 8; guests | `emergency_delivery`, `emergency_end`, `final_records`, `statuses` |
+| An evacuation reaches each device and the radio, resumes after a restart, and ends only at the all-clear | promises, 9; bridge | `evacuation_start`, `evacuation_after_restart`, `evacuation_end`, `radio_evacuation` |
+| A roll call has exactly the confirmations that were made, and is kept; each order is audited | evacuation | `roll_calls`, `final_records`, `evacuation_audit` |
+| Each event is posted, signed, first in its order, with one id | integrations | `webhooks` |
+| No process exits, and no valid command fails | | `processes` |
+
+A build from before the relays' copy failed `final_status` and `processes`, as it should.
+Not covered: the worker's page in a browser (the guests run the Linux headset), SCIM, private calls, announcements, recordings' content, two bridges, delay between sites, and the share of speech on time.
+An unrouted talker shows only by its `talker_started` event or after 0.6 s of its tone, because the evacuation's sweep passes that frequency. On some seeds, no restart comes early enough for `evacuation_after_restart`.
+
+### Findings
+
+| Finding | State |
+| --- | --- |
+| After a rollback of every control disk, a roll call that had ended over a minute earlier returned empty or partial, and listed people who had confirmed as not reached | Fixed: relays [archive it](roll-call.md#after-a-rollback). The first fix lost it in a second rollback |
+| A roll call's entry is on one relay, so it is lost if that disk is emptied and every control disk then rolls back | A limit, now stated. The check skips those roll calls |
+| A change that only relays held at a rollback cannot be undone, because the audit log has a gap | A limit, now stated. The error is clear, and nothing changes |
+| Two relays signed one all-clear 2 ms apart, and a rollback gave the audit log both | Left: each record is true. The check counts distinct summaries |
+| After two rollbacks, the text of `data_lost` repeated itself | Fixed by its author |
+| The manual promised an undo of each restore, which is refused if it removed a headset, guest, device or line | Fixed by its author |
+| By reading: relays of two sites at one address counted as two clocks; a day without load reports could shrink a site; `--active-relays 0` kept an old measurement | Fixed by their author; not tested again |
+| `tools.promise_check` aborts on seed 23281. Its first fault damages each control disk, but spares three checkpoints, so `recover --confirm` succeeds where the tool expects a request for a backup | The tool's assumption. The run below continues after that success |
+
+The changed tests of the lines' evacuation were read again. The evacuation checker is as strict: its seeded bug "a relay skips muted users" fails 19 of 150 seeds, and none fails without it.
+The bridge's own check of prefixes keeps its test in `signalling.rs`, and the console's "Could not dial" has a test again.
+
+### Final runs
+
+At `5b74edeb` unless stated, in the development profile, on four cores of a machine with a load average of 20 to 130.
+
+| Run | Seeds | Result |
+| --- | --- | --- |
+| `check_features.py` | 23283, 23284, 23285 | No violation, and each of 19 mutations is detected. Longest gap 0.28 s |
+| `tools.promise_check` | 23282 | No violation, and each of 31 mutations is detected. 7,715 acknowledged attempts, longest gap 0.34 s |
+| The same, continuing after that recovery | 23281 | No violation, and each of 31 mutations is detected. 13,507 acknowledged attempts, longest gap 0.40 s |
+| `tools.promise_check.storage`, a few commits earlier | | No violation in six checks |
+| `check_upgrade.py` from 0.2.1 | | Passed |
+| `operate_under_load.py --upgrade-from` 0.2.1, with a tenth of `peak`'s headsets | 41, 42, 43 | No violation. Seed 43 was 99.98% on time, with no alarm. The others were invalid, with 54% and 1.5% of the harness's timers late, and 72% and 99.87% on time; seed 41 ran a few commits earlier |
+| By hand at `296f297b`: the changelog's steps after two restores by 0.2.1, with its pending schedules, an open emergency and renames; then a rollback, and live and disk restores of its backups | | Each had the documented result, with no gap over 0.5 s in the upgrade or 0.3 s in the live restores |
+| At `296f297b`, release profile: `make package`, the test of `make check-package`, and `cargo install --git` | | Passed; the emulated device first timed out with a third of a core. Both programs ran the README's commands, and the package ran those of the installation's steps 4 and 6 on 13 nodes, without systemd |
+| `simulate` of the packaged `peak` for 15 s, with both programs | 77 | 99.998% on time, no violation |
+| `make demo` at `296f297b` | 1 | On the saturated machine, the run was invalid, so `make` failed. Later it passed |
+
+The upgrade and `peak` were not run at full size on real processes, because the machine had no idle cores.

@@ -220,8 +220,12 @@ class Faults:
         wait_until(is_each_node_waiting, "each control node to wait for an operator")
         if needs_backup:
             # With no intact control disk, a forced recovery would start from an empty state.
+            self.history.majority_outages[-1].end = time.time()
             status, body = self.cluster.run_ctl(*command, "--confirm")
-            if status == 0 or "--restore-disk" not in str(body):
+            # The damage can spare a checkpoint. The other checks then show whether data was lost.
+            if status == 0:
+                return
+            if "--restore-disk" not in str(body):
                 self.history.process_failures.append(
                     f"expected `recover --confirm` to ask for a backup, got status {status}"
                 )

@@ -140,9 +140,13 @@ impl Headset {
 
     /// Tells the roll call that the wearer has the evacuation. It keeps sounding, with longer pauses.
     pub fn confirm_evacuation(&mut self, now: LocalTime) -> Result<(), EvacuationError> {
-        self.evacuations.sounding.ok_or(EvacuationError::NotActive)?;
+        let site = self.evacuations.sounding.ok_or(EvacuationError::NotActive)?.site;
         let user = self.emergencies.get_user();
-        for held in self.evacuations.active.iter_mut().filter(|held| held.is_announced) {
+        // The wearer hears a concurrent one that arrived later as the same.
+        let is_heard = |held: &&mut HeldEvacuation| {
+            held.is_announced || held.get_site() == site && held.sounds_at.is_none()
+        };
+        for held in self.evacuations.active.iter_mut().filter(is_heard) {
             held.stored.confirmed_by = Some(user.0);
         }
         self.store_evacuations();

@@ -48,3 +48,12 @@ fn the_dispatchers_voice_and_other_speech_are_on_time_with_5_percent_loss() {
         report.format_summary()
     );
 }
+
+#[test]
+fn one_confirmation_covers_two_concurrent_evacuations() {
+    let scenario = quayvox_harness::scenario::generate_small_scenario(28_000_820);
+    let history = quayvox_simulator::simulate_scenario(&scenario).unwrap();
+    let report = quayvox_harness::analyze(&history);
+    assert!(report.is_success(), "{}", report.format_summary());
+    assert_eq!(history.logged_evacuations.unwrap().len(), 2);
+}

@@ -11,7 +11,7 @@ A review of the history found these. A reader who wrote none of them decided eac
 | The ping test warmed up for 20 s, not 5 | Too long. A new link sends each frame twice for 6.3 s, by design, so 5 s counts those copies. From 7 s on, the counts are the original ones |
 | The browser tests' tones moved to 2,200 Hz and above | As strict, with the same thresholds. Cues of 1,480 and 1,865 Hz lay within the measured 15 Hz of two old tones, and could pass for speech |
 | Random seeds 14551 and 16215 had too little talk | No check was weakened: an invalid run exits with 1. Both are valid and pass now. Why they were not is unknown |
-| The soak's ratio for control disks became [bytes per change](storage-growth.md) | Stricter: it fails a leak of 0.12 MB in 20 minutes, where the ratio allowed 0.24 MB. **Open:** no valid soak is on record; it needs an idle host for an hour |
+| The soak's ratio for control disks became [bytes per change](storage-growth.md) | Stricter: it fails a leak of 0.12 MB in 20 minutes, where the ratio allowed 0.24 MB. **Open:** the valid soak [misses it](independent-check.md#the-soak-and-the-random-seeds) |
 | Three [crash cases of the disk](disk.md), and suspend, had no test | Suspend has one in the node crate's `tests/clock.rs`. A crash while the file is created has one now. **Open:** the two cases of the page cache need a block device that loses or fails writes |
 | Two `unrecorded_audio` violations in an [overloaded CA rotation](ca-rotation.md) | **[Probably the detector](bugs/concealment-adds-carrier.md);** the checker is unchanged. With every listener decoding, none occurred in seven simulations with up to 30% loss and 300 ms of jitter (740,000 pairs), or on real processes with 41% of timers late (171,000). Those had no rotation, and far fewer headsets |
 

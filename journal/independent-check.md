@@ -397,7 +397,7 @@ An unrouted talker shows only by its `talker_started` event or after 0.6 s of it
 | After two rollbacks, the text of `data_lost` repeated itself | Fixed by its author |
 | The manual promised an undo of each restore, which is refused if it removed a headset, guest, device or line | Fixed by its author |
 | By reading: relays of two sites at one address counted as two clocks; a day without load reports could shrink a site; `--active-relays 0` kept an old measurement | Fixed by their author; not tested again |
-| `tools.promise_check` aborts on seed 23281. Its first fault damages each control disk, but spares three checkpoints, so `recover --confirm` succeeds where the tool expects a request for a backup | The tool's assumption. The run below continues after that success |
+| `tools.promise_check` aborts on seed 23281. Its first fault damages each control disk, but spares three checkpoints, so `recover --confirm` succeeds where the tool expects a request for a backup | The tool's assumption. It now continues after that success |
 
 The changed tests of the lines' evacuation were read again. The evacuation checker is as strict: its seeded bug "a relay skips muted users" fails 19 of 150 seeds, and none fails without it.
 The bridge's own check of prefixes keeps its test in `signalling.rs`, and the console's "Could not dial" has a test again.
@@ -420,3 +420,18 @@ At `5b74edeb` unless stated, in the development profile, on four cores of a mach
 | `make demo` at `296f297b` | 1 | On the saturated machine, the run was invalid, so `make` failed. Later it passed |
 
 The upgrade and `peak` were not run at full size on real processes, because the machine had no idle cores.
+
+### The soak and the random seeds
+
+The soak (`867bc813`, seed 2701) had 14 vCPUs to itself, and 0.12% of its timers were late. Work at idle priority on those vCPUs, tried for 10 s, raised its threads' wait for a CPU from 2 to 283 µs, so it must have them alone.
+Its three disk budgets are missed. Each disk doubled in one step and then levelled off: a control node's from 4.0 to 9.0 MB after about 20 minutes, near a large batch, and a relay's from 2.6 to 5.1 MB after about 40. The budgets
+come from a soak with no large batches or evacuations. The cause was not isolated, and the budgets are unchanged.
+
+| Build | Random seeds | Failures |
+| --- | --- | --- |
+| `867bc813` | 15,000 from 27000000 | 27004110 and 27013189: a confirmation still waited for its spread report when the all-clear came, and was discarded |
+| `3845682b` | 6,000 from 28000000 | 28000820: a concurrent evacuation that arrived later was not covered by the wearer's confirmation |
+| `708a04a2` | 3,000 from 29000000 | None |
+
+**Wrong guess:** we first sent a new confirmation at once on a new connection. But the headset had already sent it on the dead one, so it counted as a repetition, and waited.
+At `708a04a2`, `tools/measure_outage_speech.py --seed 241 --pair-count 4` gives an ESTOI of 0.949 (target 0.935), in one run.

@@ -431,7 +431,7 @@ come from a soak with no large batches or evacuations. The cause was not isolate
 | --- | --- | --- |
 | `867bc813` | 15,000 from 27000000 | 27004110 and 27013189: a confirmation still waited for its spread report when the all-clear came, and was discarded |
 | `3845682b` | 6,000 from 28000000 | 28000820: a concurrent evacuation that arrived later was not covered by the wearer's confirmation |
-| `708a04a2` | 3,000 from 29000000 | None |
+| `708a04a2` | 3,000 from 29000000, and 12,000 from 30000000 | 30004240: a confirmation is missing. Open, and not traced |
 
 **Wrong guess:** we first sent a new confirmation at once on a new connection. But the headset had already sent it on the dead one, so it counted as a repetition, and waited.
 At `708a04a2`, `tools/measure_outage_speech.py --seed 241 --pair-count 4` gives an ESTOI of 0.949 (target 0.935), in one run.

@@ -300,6 +300,11 @@ fn check_random_seed(seed: u64, allowed_kind: ViolationKind) {
 }
 
 #[test]
+fn the_roll_call_has_each_confirmation_under_overlapping_faults() {
+    check_random_seed(30_004_240, ViolationKind::Evacuation);
+}
+
+#[test]
 fn speech_that_is_lost_while_the_other_relay_is_paused_leaves_a_hole() {
     check_random_seed(621_838, ViolationKind::Recording);
 }
